@@ -1,6 +1,9 @@
 // epochgraph-bench: the load driver and the oracle. scripts/bench runs it; see docs/benchmark.md.
 // Each subcommand prints its result as the last line of standard output, in JSON.
 
+#include <spdlog/sinks/stdout_sinks.h>
+#include <spdlog/spdlog.h>
+
 #include <CLI/CLI.hpp>
 #include <csignal>
 #include <cstdlib>
@@ -14,6 +17,8 @@
 #include "bench/driver/replay_workload.h"
 #include "bench/driver/run_report.h"
 #include "bench/oracle/sample_checker.h"
+#include "bench/payments/bulk_graph_loader.h"
+#include "bench/payments/business_message.h"
 #include "bench/payments/csv_files.h"
 #include "bench/payments/graph_loader.h"
 #include "bench/payments/profile_options.h"
@@ -21,6 +26,7 @@
 #include "bench/payments/stream_follower.h"
 #include "bench/peers/peer_protocols.h"
 #include "io/file_descriptor.h"
+#include "tools/event_sender.h"
 
 namespace epochgraph::bench {
 namespace {
@@ -33,6 +39,7 @@ struct Arguments {
   std::filesystem::path state_directory;
   Timeline graph;
   LoadShard shard;
+  std::size_t load_thread_count = 8;
   RequestOptions requests;
   RunOptions run;
   std::uint64_t start_seq = 0;
@@ -44,6 +51,7 @@ struct Arguments {
   std::filesystem::path query_file;
   std::vector<std::string> statement_files;  // Set only for a peer database.
 
+  ClientOptions get_client_options() const { return {.urls = urls, .ca_file = ca_file}; }
   std::filesystem::path get_timeline_path() const { return state_directory / "timeline.txt"; }
   std::filesystem::path get_sample_path() const { return state_directory / "samples.jsonl"; }
 };
@@ -70,6 +78,7 @@ Target create_target(const Arguments& arguments, const std::vector<std::string>&
 }
 
 BatchFormatter select_formatter(const Arguments& arguments) {
+  if (!arguments.kafka_brokers.empty()) return format_business_messages;
   if (arguments.statement_files.empty()) return format_json_lines;
   const StatementFile statements(arguments.statement_files);
   if (arguments.urls.front().starts_with("neo4j://")) return make_neo4j_formatter(statements);
@@ -87,16 +96,7 @@ ProducerOptions adapt_producer_options(const Arguments& arguments, ProducerOptio
   return options;
 }
 
-void validate_shard(const LoadShard& shard) {
-  if (shard.index >= shard.count) {
-    throw_error(ErrorCode::kInvalidRequest, "--shard-index {} is not below --shard-count {}",
-                shard.index, shard.count);
-  }
-}
-
-void load_graph(Arguments& arguments) {
-  validate_shard(arguments.shard);
-  arguments.requests.stream += "-load";
+void load_through_log(Arguments& arguments) {
   if (arguments.shard.index > 0)
     arguments.requests.stream += fmt::format("-{}", arguments.shard.index);
   const Target target = create_target(arguments, arguments.urls);
@@ -111,16 +111,31 @@ void load_graph(Arguments& arguments) {
   // Each bulk command rebuilds FalkorDB's matrices.
   if (is_falkordb) options.max_batch_event_count = 1'000'000;
   EventProducer producer(target, adapt_producer_options(arguments, options), loader);
-  const MonotonicTime start = get_monotonic_time();
   producer.send_all_events();
+}
+
+void load_graph(Arguments& arguments) {
+  arguments.shard.validate_index();
+  arguments.requests.stream += "-load";
+  const MonotonicTime start_time = get_monotonic_time();
+  std::optional<Duration> send_duration;
+  if (arguments.urls.front().starts_with("http")) {
+    send_duration =
+        load_graph_in_bulk(arguments.get_client_options(), arguments.requests.stream,
+                           arguments.shard, arguments.load_thread_count, arguments.graph);
+  }
+  if (!send_duration) load_through_log(arguments);
+  const Duration duration = get_monotonic_time() - start_time;
   write_timeline(arguments.get_timeline_path(), arguments.graph);
-  fmt::print("{{\"node_count\":{},\"edge_count\":{},\"load_seconds\":{:.3f}}}\n",
-             shape.get_size().count_nodes(), shape.get_size().count_edges(),
-             convert_to_seconds(get_monotonic_time() - start));
+  const GraphSize size(arguments.graph.scale, arguments.graph.profile);
+  fmt::print(R"({{"node_count":{},"edge_count":{},"is_bulk_load":{},"load_send_seconds":{:.3f},)"
+             "\"load_seconds\":{:.3f}}}\n",
+             size.count_nodes(), size.count_edges(), send_duration.has_value(),
+             convert_to_seconds(send_duration.value_or(duration)), convert_to_seconds(duration));
 }
 
 void write_graph_files(Arguments& arguments) {
-  validate_shard(arguments.shard);
+  arguments.shard.validate_index();
   const TimestampMs load_end_time = arguments.shard.load_end_time.value_or(get_wall_time_ms());
   arguments.shard.load_end_time = load_end_time;
   const GraphShape shape = arguments.graph.make_shape();
@@ -148,8 +163,12 @@ void run_sources(const Arguments& arguments, RunSources sources) {
     event_target.create_protocol =
         make_kafka_protocol_factory(arguments.kafka_brokers, arguments.requests);
   }
-  Target query_target = create_target(
-      arguments, arguments.query_urls.empty() ? arguments.urls : arguments.query_urls);
+  const auto& query_urls = arguments.query_urls.empty() ? arguments.urls : arguments.query_urls;
+  Target query_target = create_target(arguments, query_urls);
+  if (arguments.template_name == kCombinedTemplateName && !query_urls.front().starts_with("http")) {
+    throw_error(ErrorCode::kInvalidRequest, "--template all needs an HTTP URL, not '{}'",
+                query_urls.front());
+  }
   if (arguments.is_round_robin) query_target.balancing = Balancing::kRoundRobin;
   RunOptions options = arguments.run;
   options.queries.seed = arguments.start_seq;
@@ -207,10 +226,8 @@ void follow_stream(Arguments& arguments) {
   StreamOptions options = make_stream_options(arguments);
   options.format_batch = [](const auto&...) {};
   PaymentStream stream(shape, arguments.graph, std::move(options));
-  HttpEndpoint endpoint = get_or_throw(parse_endpoint(arguments.urls.front(), arguments.ca_file));
-  endpoint.token = arguments.requests.token;
   const QueryMix queries(shape, stream, PaymentChoice::kRecentlyConfirmed, arguments.template_name);
-  const StreamFollower follower(stream, std::move(endpoint), arguments.requests.stream);
+  const StreamFollower follower(stream, arguments.get_client_options(), arguments.requests.stream);
   // It seeds the queries, which must differ between the drivers.
   arguments.start_seq = std::random_device()();
   run_sources(arguments, {.queries = &queries});
@@ -262,7 +279,8 @@ void add_run_options(CLI::App& command, Arguments& arguments) {
     command.add_option(name, value, description)->check(validator);
   };
   command.add_option("--query-url", arguments.query_urls, "Endpoints for queries, if not --url");
-  command.add_option("--template", arguments.template_name, "Send only this query template");
+  command.add_option("--template", arguments.template_name,
+                     "Send only this query template; `all`: every template in each HTTP request");
   command.add_flag("--wait-accepted", arguments.requests.waits_for_acceptance_only,
                    "Send events with wait=accepted");
   // Off by default: the slowest gateway then sets p99. See journal/separate-machines.md.
@@ -300,9 +318,7 @@ void add_graph_options(CLI::App& command, Arguments& arguments) {
   CLI::Option* end_time =
       command.add_option("--load-end-time", arguments.shard.load_end_time,
                          "Time of the newest edges, in milliseconds since 1970");
-  command.add_option("--shard-count", arguments.shard.count, "Processes that divide the graph")
-      ->needs(end_time);
-  command.add_option("--shard-index", arguments.shard.index, "This process's part, from 0");
+  add_shard_options(command, arguments.shard)->needs(end_time);
 }
 
 void run_steps(const Arguments& defaults) {
@@ -321,6 +337,7 @@ void run_steps(const Arguments& defaults) {
 void add_commands(CLI::App& application, Arguments& arguments) {
   CLI::App& load = add_command(application, "load", "Load the payments graph", arguments);
   add_connection_options(load, arguments);
+  add_thread_option(load, arguments.load_thread_count, "Runs of a bulk load in flight");
   load.callback([&] { load_graph(arguments); });
   CLI::App& csv = add_command(application, "csv", "Write that graph as CSV files", arguments);
   csv.callback([&] { write_graph_files(arguments); });
@@ -359,6 +376,7 @@ void add_commands(CLI::App& application, Arguments& arguments) {
 
 int main(int argument_count, char** argument_values) {
   std::signal(SIGPIPE, SIG_IGN);
+  spdlog::set_default_logger(spdlog::stderr_logger_mt("epochgraph-bench"));
   epochgraph::raise_descriptor_limit();
   epochgraph::bench::Arguments arguments;
   if (const char* token = std::getenv("EPOCHGRAPH_TOKEN")) arguments.requests.token = token;

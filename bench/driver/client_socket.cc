@@ -90,6 +90,11 @@ std::optional<std::size_t> ClientSocket::write_bytes(std::string_view bytes) {
                       : SSL_write(tls_session_, bytes.data(), static_cast<int>(bytes.size())));
 }
 
+void ClientSocket::set_cork(bool is_corked) const {
+  const int value = is_corked ? 1 : 0;
+  setsockopt(descriptor_, IPPROTO_TCP, TCP_CORK, &value, sizeof(value));
+}
+
 std::optional<std::size_t> ClientSocket::convert_result(ssize_t result) const {
   if (result > 0) return result;
   if (is_plain_text()) {

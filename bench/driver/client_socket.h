@@ -39,6 +39,8 @@ class ClientSocket {
   // Both return the size transferred, 0 if the call would block, or nullopt once disconnected.
   std::optional<std::size_t> read_bytes(std::span<char> buffer);
   std::optional<std::size_t> write_bytes(std::string_view bytes);
+  // While corked, the socket sends only full segments.
+  void set_cork(bool is_corked) const;
 
  private:
   std::optional<std::size_t> convert_result(ssize_t result) const;

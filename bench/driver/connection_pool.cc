@@ -13,6 +13,9 @@ constexpr Duration kMaintenanceInterval = 10ms;
 constexpr Duration kReconnectDelay = 50ms;
 constexpr Duration kHandshakeTimeout = 15s;
 constexpr Duration kConnectTimeout = 10s;
+// Replaces kConnectTimeout once only endpoints without any connection are missing.
+constexpr Duration kUnreadyEndpointTimeout = 500ms;
+constexpr std::size_t kMinCorkedBytes = 128 << 10;
 constexpr std::size_t kMaxOpeningCount = 4;  // Per endpoint.
 // A TLS handshake takes the thread milliseconds, so a burst of them would delay its requests.
 constexpr Duration kReopenInterval = 30ms;
@@ -42,7 +45,12 @@ void ConnectionPool::wait_until_connected() {
     const std::ptrdiff_t count = std::ranges::count_if(connections_, &Connection::is_ready);
     if (count > ready_count) {
       ready_count = count;
-      deadline = get_monotonic_time() + kConnectTimeout;
+      const bool is_connecting =
+          std::ranges::any_of(endpoints_, [&](const EndpointState& endpoint) {
+            return endpoint.ready_count > 0 &&
+                   endpoint.ready_count < connections_.size() / endpoints_.size();
+          });
+      deadline = get_monotonic_time() + (is_connecting ? kConnectTimeout : kUnreadyEndpointTimeout);
     }
   }
   is_measuring_ = true;
@@ -87,13 +95,18 @@ void ConnectionPool::add_request(Connection& connection, PendingRequest request)
 }
 
 void ConnectionPool::flush_connection(Connection& connection) {
+  // TLS writes each record of 16 KiB separately.
+  const bool is_corked = connection.output.size() - connection.output_offset >= kMinCorkedBytes;
+  if (is_corked) connection.socket->set_cork(true);
   while (connection.output_offset < connection.output.size()) {
     const std::optional<std::size_t> size = connection.socket->write_bytes(
         std::string_view(connection.output).substr(connection.output_offset));
     if (!size) return fail_connection(connection);
-    if (*size == 0) return;
+    if (*size == 0) break;
     connection.output_offset += *size;
   }
+  if (is_corked) connection.socket->set_cork(false);
+  if (connection.output_offset < connection.output.size()) return;
   connection.output.clear();
   connection.output_offset = 0;
 }

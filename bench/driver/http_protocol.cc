@@ -36,6 +36,18 @@ bool has_nonzero_value(simdjson::dom::element value) {
   return !value.is_null();
 }
 
+void decode_error(simdjson::dom::element error, Reply& reply) {
+  reply.error_code = std::string_view(error["code"]);
+  reply.error_message = std::string_view(error["message"]);
+  reply.is_retryable = error["retryable"];
+}
+
+void decode_rows(RequestKind kind, simdjson::dom::element rows, Reply& reply) {
+  reply.has_nonzero_value = reply.has_nonzero_value || has_nonzero_value(rows);
+  if (kind != RequestKind::kSampledQuery) return;
+  absl::StrAppend(&reply.rows, reply.rows.empty() ? "" : "\n", simdjson::minify(rows));
+}
+
 class HttpProtocol final : public Protocol {
  public:
   HttpProtocol(const RequestOptions& options, std::string_view authority)
@@ -59,17 +71,29 @@ class HttpProtocol final : public Protocol {
     if (query.template_index >= query_prefixes_.size()) {
       query_prefixes_.resize(query.template_index + 1);
     }
-    std::string& prefix = query_prefixes_[query.template_index];
-    if (prefix.empty()) {
-      JsonWriter(prefix).begin_object().write_key("query").write_string(query_template.text);
-      absl::StrAppend(&prefix, query_options_, R"(,"params":)");
+    const bool is_combined = !query_template.combined_texts.empty();
+    std::vector<std::string>& prefixes = query_prefixes_[query.template_index];
+    if (prefixes.empty()) {
+      for (const std::string& text : is_combined ? std::span(query_template.combined_texts)
+                                                 : std::span(&query_template.text, 1)) {
+        JsonWriter(prefixes.emplace_back())
+            .begin_object()
+            .write_key("query")
+            .write_string(text)
+            .write_key("params");
+      }
     }
-    const std::string suffix =
-        query.min_position == 0
-            ? "}"
-            : fmt::format(R"(,"min_positions":{{"{}":{}}}}})", options_.stream, query.min_position);
-    append_header("/v1/query", prefix.size() + query.parameters.size() + suffix.size(), output);
-    absl::StrAppend(&output, prefix, query.parameters, suffix);
+    body_ = is_combined ? R"({"queries":[)" : "";
+    for (const std::string& prefix : prefixes) {
+      absl::StrAppend(&body_, prefix, query.parameters, is_combined ? "}," : "");
+    }
+    if (is_combined) body_.back() = ']';
+    if (query.min_position > 0) {
+      body_ += fmt::format(R"(,"min_positions":{{"{}":{}}})", options_.stream, query.min_position);
+    }
+    absl::StrAppend(&body_, query_options_, "}");
+    append_header(is_combined ? "/v1/queries" : "/v1/query", body_.size(), output);
+    output += body_;
   }
 
   void encode_events(const EventBatch& batch, std::string& output) override {
@@ -105,25 +129,24 @@ class HttpProtocol final : public Protocol {
   void decode_body(RequestKind kind, bool is_success, std::string_view body, Reply& reply) const {
     thread_local simdjson::dom::parser parser;
     const simdjson::dom::element root = parser.parse(body.data(), body.size());
-    if (!is_success) {
-      const simdjson::dom::element error = root["error"];
-      reply.error_code = std::string_view(error["code"]);
-      reply.error_message = std::string_view(error["message"]);
-      reply.is_retryable = error["retryable"];
-      return;
-    }
+    if (!is_success) return decode_error(root["error"], reply);
     if (kind == RequestKind::kEvents) {
       reply.acknowledged_seq = root["acknowledged_seq"];
       return;
     }
-    const simdjson::dom::element rows = root["rows"];
-    reply.has_nonzero_value = has_nonzero_value(rows);
+    if (simdjson::dom::array results; root["results"].get(results) == simdjson::SUCCESS) {
+      for (const simdjson::dom::element result : results) {
+        if (result["error"].is_object()) return decode_error(result["error"], reply);
+        decode_rows(kind, result["rows"], reply);
+      }
+    } else {
+      decode_rows(kind, root["rows"], reply);
+    }
     reply.epoch = root["epoch"];
     reply.age_ms = root["age_ms"];
     const simdjson::dom::object positions = root["positions"];
     if (positions[options_.stream].get(reply.position) != simdjson::SUCCESS) reply.position = 0;
     if (kind == RequestKind::kSampledQuery) {
-      reply.rows = simdjson::minify(rows);
       reply.epoch_time = get_or_throw(parse_timestamp(std::string_view(root["epoch_time"])));
     }
   }
@@ -132,7 +155,9 @@ class HttpProtocol final : public Protocol {
   std::string headers_;  // From the end of the request target to the last common header.
   std::string events_path_;
   std::string query_options_;
-  std::vector<std::string> query_prefixes_;  // Per template: the body up to the parameters.
+  // Per template and text: the JSON object up to the parameters.
+  std::vector<std::vector<std::string>> query_prefixes_;
+  std::string body_;
 };
 
 }  // namespace

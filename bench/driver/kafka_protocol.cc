@@ -4,6 +4,7 @@
 #include <librdkafka/rdkafka.h>
 
 #include <array>
+#include <vector>
 
 #include "base/result.h"
 #include "bench/driver/http_protocol.h"
@@ -31,15 +32,15 @@ class TopicProducer {
   void produce_batch(const EventBatch& batch) {
     if (batch.last_seq <= produced_seq_) return;
     produced_seq_ = batch.last_seq;
-    std::string value;
-    for (const absl::string_view line : absl::StrSplit(batch.body, '\n', absl::SkipEmpty())) {
-      // The first field is "seq", which a message must not have.
-      value.assign(line.begin() + line.find(','), line.end()).front() = '{';
-      if (rd_kafka_produce(topic_.get(), 0, RD_KAFKA_MSG_F_COPY | RD_KAFKA_MSG_F_BLOCK,
-                           value.data(), value.size(), nullptr, 0, nullptr) != 0) {
-        throw_error(ErrorCode::kUnavailable, "cannot produce the batch that ends at seq {}: {}",
-                    batch.last_seq, rd_kafka_err2str(rd_kafka_last_error()));
-      }
+    std::vector<rd_kafka_message_t> messages;
+    for (const absl::string_view line : absl::StrSplit(batch.body, '\n', absl::SkipEmpty()))
+      messages.push_back({.payload = const_cast<char*>(line.data()), .len = line.size()});
+    rd_kafka_produce_batch(topic_.get(), 0, RD_KAFKA_MSG_F_COPY | RD_KAFKA_MSG_F_BLOCK,
+                           messages.data(), static_cast<int>(messages.size()));
+    for (const rd_kafka_message_t& message : messages) {
+      if (message.err == RD_KAFKA_RESP_ERR_NO_ERROR) continue;
+      throw_error(ErrorCode::kUnavailable, "cannot produce the batch that ends at seq {}: {}",
+                  batch.last_seq, rd_kafka_err2str(message.err));
     }
   }
 

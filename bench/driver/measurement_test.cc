@@ -66,8 +66,8 @@ TEST(HttpProtocolTest, EncodesTheTokenAndTheQueryOptions) {
   make_http_protocol_factory({.token = "secret"})("host:1")->encode_query(
       {"name", R"(RETURN "a")"}, {.parameters = R"({"x":1})", .min_position = 9}, output);
   const std::string body =
-      R"({"query":"RETURN \"a\"","timeout_ms":200,"include_positions":true,)"
-      R"("max_staleness_ms":2000,"params":{"x":1},"min_positions":{"payments":9}})";
+      R"({"query":"RETURN \"a\"","params":{"x":1},"min_positions":{"payments":9},)"
+      R"("timeout_ms":200,"include_positions":true,"max_staleness_ms":2000})";
   EXPECT_EQ(output, fmt::format("POST /v1/query HTTP/1.1\r\nHost: host:1\r\nAuthorization: Bearer "
                                 "secret\r\nContent-Length: {}\r\n\r\n{}",
                                 body.size(), body));

@@ -31,7 +31,8 @@ struct Reply {
   std::uint64_t position = 0;  // Of the driver's stream, in the epoch that was read.
   std::int64_t age_ms = 0;
   bool has_nonzero_value = false;  // Whether any value is not null, false, zero or empty.
-  std::string rows;                // JSON without white space. Only for kSampledQuery.
+  // Only for kSampledQuery: JSON without white space, one line for each query of the request.
+  std::string rows;
 
   std::uint64_t acknowledged_seq = 0;  // Only for kEvents.
 };

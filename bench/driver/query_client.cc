@@ -1,5 +1,7 @@
 #include "bench/driver/query_client.h"
 
+#include <absl/strings/str_split.h>
+
 #include <algorithm>
 #include <cmath>
 #include <thread>
@@ -210,8 +212,11 @@ void QueryClient::record_outcome(std::size_t slot, Reply& reply) {
     ErrorSummary& summary = statistics_.errors[reply.error_code];
     if (summary.count++ == 0) summary.first_message = reply.error_message;
   } else if (pending.is_sampled) {
-    statistics_.samples.push_back(
-        {pending.query, reply.position, reply.epoch_time, std::move(reply.rows)});
+    Query query = pending.query;
+    for (const absl::string_view rows : absl::StrSplit(reply.rows, '\n')) {
+      statistics_.samples.push_back({query, reply.position, reply.epoch_time, std::string(rows)});
+      ++query.template_index;
+    }
   }
 }
 

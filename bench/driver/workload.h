@@ -13,6 +13,9 @@ namespace epochgraph::bench {
 struct QueryTemplate {
   std::string name;
   std::string text;
+  // If not empty, one request runs these texts instead, at one epoch and with the same parameters.
+  // Each yields a sample, whose template_index is its index here.
+  std::vector<std::string> combined_texts;
 };
 
 struct Query {

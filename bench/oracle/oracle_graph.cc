@@ -23,7 +23,7 @@ void set_membership(List& list, std::uint32_t value, bool is_member) {
 }  // namespace
 
 OracleGraph::OracleGraph(const GraphSize& size, const QueryScope& scope)
-    : categories_(size.merchant_count), payments_(size, scope) {}
+    : scope_(scope), categories_(size.merchant_count), payments_(size, scope) {}
 
 void OracleGraph::apply_event(const Event& event) {
   switch (event.element) {
@@ -46,7 +46,9 @@ void OracleGraph::apply_event(const Event& event) {
     case Element::kCardUsed:
       return apply_card_usage(event);
     case Element::kAccountUsed:
-      set_membership(accounts_[event.from].devices, event.to, !event.is_delete);
+      if (scope_.includes_devices_of(event.element, event.from)) {
+        set_membership(accounts_[event.from].devices, event.to, !event.is_delete);
+      }
       return set_membership(devices_[event.to].accounts, event.from, !event.is_delete);
     case Element::kSent:
       return accounts_[event.from].transfers.push_back(
@@ -56,35 +58,30 @@ void OracleGraph::apply_event(const Event& event) {
   }
 }
 
+std::uint32_t OracleGraph::get_deletion_count(std::uint32_t card) const {
+  const auto entry = deletion_counts_.find(card);
+  return entry == deletion_counts_.end() ? 0 : entry->second;
+}
+
 void OracleGraph::apply_card_usage(const Event& event) {
-  Device& device = devices_[event.to];
-  const auto offset = std::ranges::find(device.cards, event.from) - device.cards.begin();
-  const bool exists = offset < std::ssize(device.cards);
-  if (exists && !event.is_delete) {
-    device.card_times[offset] = event.at.value();
-    return;
+  if (scope_.includes_devices_of(event.element, event.from)) {
+    set_membership(cards_[event.from].devices, event.to, !event.is_delete);
   }
-  set_membership(cards_[event.from].devices, event.to, !event.is_delete);
-  if (!event.is_delete) {
-    device.cards.push_back(event.from);
-    device.card_times.push_back(event.at.value());
-  } else if (exists) {
-    device.cards.erase(device.cards.begin() + offset);
-    device.card_times.erase(device.card_times.begin() + offset);
-  }
+  std::vector<CardUsage>& usages = devices_[event.to].cards;
+  std::erase_if(usages, [&](const CardUsage& usage) { return usage.card == event.from; });
+  if (!event.is_delete)
+    usages.push_back({event.from, get_deletion_count(event.from), event.at.value()});
 }
 
 void OracleGraph::delete_card(std::uint32_t index) {
-  for (const std::uint32_t device : IndexList(cards_[index].devices)) {
-    apply_card_usage({Element::kCardUsed, true, index, device});
-  }
+  ++deletion_counts_[index];
   cards_.erase(index);
   payments_.delete_card(index);
 }
 
 void OracleGraph::delete_device(std::uint32_t index) {
-  for (const std::uint32_t card : devices_[index].cards) {
-    set_membership(cards_[card].devices, index, false);
+  for (const CardUsage& usage : devices_[index].cards) {
+    set_membership(cards_[usage.card].devices, index, false);
   }
   for (const std::uint32_t account : devices_[index].accounts) {
     set_membership(accounts_[account].devices, index, false);
@@ -98,7 +95,10 @@ bool OracleGraph::is_recently_flagged(std::uint32_t account, TimestampMs now) co
 }
 
 const OracleGraph::Device& OracleGraph::expand_device(std::uint32_t index, OracleAnswer& answer) {
-  const Device& device = devices_[index];
+  Device& device = devices_[index];
+  std::erase_if(device.cards, [&](const CardUsage& usage) {
+    return usage.deletion_count != get_deletion_count(usage.card);
+  });
   answer.max_device_degree =
       std::max(answer.max_device_degree, device.cards.size() + device.accounts.size());
   return device;
@@ -158,12 +158,9 @@ void OracleGraph::answer_shared_flagged_device(const OracleQuery& query, OracleA
 void OracleGraph::answer_device_velocity(const OracleQuery& query, OracleAnswer& answer) {
   IndexSet other_cards;
   for (const std::uint32_t index : cards_[query.card].devices) {
-    const Device& device = expand_device(index, answer);
-    for (std::size_t offset = 0; offset < device.cards.size(); ++offset) {
-      if (device.cards[offset] != query.card &&
-          device.card_times[offset] > query.epoch_time - kMinuteMs) {
-        other_cards.insert(device.cards[offset]);
-      }
+    for (const CardUsage& usage : expand_device(index, answer).cards) {
+      if (usage.card != query.card && usage.at > query.epoch_time - kMinuteMs)
+        other_cards.insert(usage.card);
     }
   }
   answer.rows = fmt::format("[[{}]]", other_cards.size());
@@ -228,9 +225,9 @@ void OracleGraph::answer_mule_chain(const OracleQuery& query, OracleAnswer& answ
 void OracleGraph::answer_ring_merchants(const OracleQuery& query, OracleAnswer& answer) {
   absl::flat_hash_map<std::uint32_t, std::int64_t> payment_counts;
   for (const std::uint32_t device : cards_[query.card].devices) {
-    for (const std::uint32_t card : expand_device(device, answer).cards) {
-      if (card == query.card) continue;
-      for (const OraclePayment& payment : payments_.list_payments(query, card)) {
+    for (const CardUsage& usage : expand_device(device, answer).cards) {
+      if (usage.card == query.card) continue;
+      for (const OraclePayment& payment : payments_.list_payments(query, usage.card)) {
         ++payment_counts[payment.merchant];
       }
     }

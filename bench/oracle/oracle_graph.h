@@ -44,12 +44,18 @@ class OracleGraph {
     IndexList owners;
     IndexList devices;
   };
+  struct CardUsage {
+    std::uint32_t card;
+    std::uint32_t
+        deletion_count;  // Of the card at the upsert. The edge ends with the next deletion.
+    TimestampMs at;
+  };
   struct Device {
     std::vector<std::uint32_t> accounts;
-    std::vector<std::uint32_t> cards;
-    std::vector<TimestampMs> card_times;  // Parallel to `cards`.
+    std::vector<CardUsage> cards;
   };
 
+  std::uint32_t get_deletion_count(std::uint32_t card) const;
   void apply_card_usage(const Event& event);
   void delete_card(std::uint32_t index);
   void delete_device(std::uint32_t index);
@@ -69,6 +75,7 @@ class OracleGraph {
   void answer_card_history(const OracleQuery& query, OracleAnswer& answer);
   void answer_risky_neighbours(const OracleQuery& query, OracleAnswer& answer);
 
+  const QueryScope& scope_;
   // A lookup inserts a node without edges, and invalidates no reference.
   absl::node_hash_map<std::uint32_t, Account> accounts_;
   absl::node_hash_map<std::uint32_t, Card> cards_;
@@ -76,6 +83,7 @@ class OracleGraph {
   absl::flat_hash_map<std::uint32_t, TimestampMs> flag_times_;  // By account.
   absl::flat_hash_set<std::uint32_t> risky_accounts_;  // Those with a risk score above 0.99.
   std::vector<std::string_view> categories_;           // By merchant.
+  absl::flat_hash_map<std::uint32_t, std::uint32_t> deletion_counts_;  // By card.
   OraclePayments payments_;
 };
 

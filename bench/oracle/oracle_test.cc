@@ -172,13 +172,14 @@ class SampleCheckerTest : public testing::TestWithParam<bool> {
     const QueryScope scope(shape.get_size());
     OracleGraph graph(shape.get_size(), scope);
     replay_load(
-        timeline_, shape, [](const Event&) { return true; },
+        timeline_, shape, 1, [](const Event&) { return true; },
         [&](const Event& event) { graph.apply_event(event); });
     EventGenerator generator(shape);
+    std::uint64_t payment_id = 0;
     replay_stream(timeline_, generator, [&](const Event& event, std::uint64_t seq) {
       graph.apply_event(event);
+      if (event.element == kPaid && event.at) payment_id = event.edge_id;
       if (seq % 1000 != 0) return;
-      const std::uint64_t payment_id = generator.get_last_payment_id();
       const Event payment = shape.make_payment(payment_id);
       for (std::size_t index = 0; index < get_checkout_templates(timeline_.profile).size();
            ++index) {

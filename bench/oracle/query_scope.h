@@ -26,16 +26,26 @@ struct OracleQuery {
 // A bitmap of node indexes. Threads: any thread.
 class NodeSet {
  public:
-  explicit NodeSet(std::uint32_t node_count) : words_(node_count / 64 + 1) {}
+  explicit NodeSet(std::uint32_t node_count)
+      : words_(node_count / 64 + 1), filter_words_(std::min(words_.size(), kFilterWordCount)) {}
   void add_node(std::uint32_t node) {
-    words_[node / 64].fetch_or(1ULL << (node % 64), std::memory_order_relaxed);
+    for (auto* word : {&filter_words_[node / 64 % kFilterWordCount], &words_[node / 64]}) {
+      word->fetch_or(1ULL << (node % 64), std::memory_order_relaxed);
+    }
   }
   bool has_node(std::uint32_t node) const {
-    return (words_[node / 64].load(std::memory_order_relaxed) >> (node % 64) & 1) != 0;
+    const auto has_bit = [&](const std::atomic<std::uint64_t>& word) {
+      return (word.load(std::memory_order_relaxed) >> (node % 64) & 1) != 0;
+    };
+    return has_bit(filter_words_[node / 64 % kFilterWordCount]) && has_bit(words_[node / 64]);
   }
 
  private:
+  static constexpr std::size_t kFilterWordCount = 1 << 16;
+
   std::vector<std::atomic<std::uint64_t>> words_;
+  // `words_` folded to fit the L2 cache, so that most absent nodes cause no cache miss.
+  std::vector<std::atomic<std::uint64_t>> filter_words_;
 };
 
 // The payments that one template reads: those of `nodes` that are younger than `max_age`.
@@ -67,14 +77,21 @@ class QueryScope {
   const PaymentScope& get_payment_scope(CheckoutQuery kind) const;
   bool includes_payment(const PaymentScope& scope, const Event& payment) const;
   bool is_scored_payment(const Event& payment) const;
+  // Whether a query follows the USED edges of this card or account.
+  bool includes_devices_of(Element usage, std::uint32_t source) const;
   bool includes_event(const Event& event) const;
+  // No initial payment with a lower id is included. `load_end_time` is the latest of any batch.
+  std::uint64_t find_first_payment(const GraphShape& shape, TimestampMs load_end_time) const;
 
  private:
   NodeSet& get_payment_nodes(CheckoutQuery kind);
 
   bool is_whole_graph_ = true;
   TimestampMs min_epoch_time_ = kMaxTimestampMs;
+  TimestampMs max_payment_age_ = 0;  // Of the queries' PaymentScopes.
   NodeSet scored_cards_;
+  NodeSet device_cards_;
+  NodeSet device_accounts_;
   NodeSet devices_;
   NodeSet senders_;
   absl::flat_hash_set<std::uint64_t> scored_payments_;

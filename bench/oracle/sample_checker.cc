@@ -110,8 +110,12 @@ CheckResult check_samples(const Timeline& timeline, std::vector<Sample> samples)
                      has_large_merchant(shape, queries[index]), result);
     }
   };
+  TimestampMs load_end_time = kMinTimestampMs;
+  for (const BatchRecord& batch : timeline.load_batches)
+    load_end_time = std::max(load_end_time, batch.time);
   replay_load(
-      timeline, shape, [&](const Event& event) { return scope.includes_event(event); },
+      timeline, shape, scope.find_first_payment(shape, load_end_time),
+      [&](const Event& event) { return scope.includes_event(event); },
       [&](const Event& event) { graph.apply_event(event); });
   check_position(0);
   EventGenerator generator(shape);

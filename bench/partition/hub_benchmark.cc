@@ -62,11 +62,19 @@ void run_hub_benchmark(const Snapshot& snapshot) {
     return count_edges(snapshot,
                        {.node = hub, .list = list, .filters = ten_minutes, .batch = &batch});
   });
-  time_read("hub's distinct cards in 1 minute", [&] {
-    WorkBudget budget = kUnlimitedWork;
-    return *snapshot.count_neighbors({.node = hub, .list = list, .filters = minute}, SIZE_MAX,
-                                     budget);
-  });
+  const auto time_distinct_count = [&](std::string_view name,
+                                       std::span<const PropertyFilter> filters) {
+    time_read(name, [&] {
+      WorkBudget budget = kUnlimitedWork;
+      return *snapshot.count_neighbors({.node = hub, .list = list, .filters = filters}, SIZE_MAX,
+                                       budget);
+    });
+  };
+  time_distinct_count("hub's distinct cards in 1 minute", minute);
+  time_distinct_count("hub's distinct cards", {});
+  std::array past_minute{make_window(120'000)};
+  past_minute[0].range.upper = minute[0].range.lower;
+  time_distinct_count("hub's distinct cards, past minute", past_minute);
   time_read("hub's last 10 payments", [&] {
     return count_edges(snapshot, {.node = hub, .list = list, .is_descending = true}, 10);
   });

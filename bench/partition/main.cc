@@ -106,6 +106,7 @@ class PartitionBenchmark {
       run_read_benchmark(*partition_, partition_->get_horizon(), shape_, "reads at the horizon");
     }
     restart_from_checkpoint();
+    delete_cards();
   }
 
  private:
@@ -207,6 +208,24 @@ class PartitionBenchmark {
                   return [events = std::move(events)] { return events; };
                 });
     print_memory("at the end of the stream");
+  }
+
+  // Every partition gets every delete. The next sweep purges the edges.
+  void delete_cards() {
+    constexpr std::uint32_t kDeletesPerEpoch = 1000;
+    const std::uint64_t half_edge_count = partition_->get_statistics().half_edge_count;
+    const std::uint32_t card_count = shape_.get_size().card_count;
+    apply_phase("deletes of a tenth of the cards", card_count / 10 / kDeletesPerEpoch + 1,
+                kEpochIntervalMs, [&](std::uint64_t epoch_index) {
+                  EventList events(kDeletesPerEpoch,
+                                   {.element = Element::kCard, .is_delete = true});
+                  for (std::uint32_t index = 0; index < kDeletesPerEpoch; ++index)
+                    events[index].from = (epoch_index * kDeletesPerEpoch + index) * 10 % card_count;
+                  return [events = std::move(events)] { return events; };
+                });
+    apply_idle_epochs();
+    maintenance_timer_.print_summary(
+        "purge", half_edge_count - partition_->get_statistics().half_edge_count, "half-edge");
   }
 
   void restart_from_checkpoint() {

@@ -1,1 +1,1 @@
-add_module(bench_payments epochgraph_bench_driver epochgraph_http)
+add_module(bench_payments epochgraph_bench_driver epochgraph_tools)

@@ -4,6 +4,7 @@
 #include <cstring>
 
 #include "bench/driver/random.h"
+#include "bench/payments/line_writer.h"
 
 namespace epochgraph::bench {
 namespace {
@@ -28,9 +29,21 @@ constexpr std::array<std::string_view, kAttributeCount> kCategories = {
     "utilities",   "taxi",  "jewelry", "other"};
 
 constexpr std::string_view kHexDigits = "0123456789abcdef";
+// By byte, with the low digit first.
+constexpr auto kHexDigitPairs = [] {
+  std::array<std::array<char, 2>, 256> pairs{};
+  for (std::size_t byte = 0; byte < pairs.size(); ++byte)
+    pairs[byte] = {kHexDigits[byte & 15], kHexDigits[byte >> 4]};
+  return pairs;
+}();
 // The digits "x" encode the edge, "r" are pseudo-random, and "v" has the variant bits.
 constexpr std::string_view kUuidPattern = "xxxxxxxx-xxxx-4rrr-vrrr-rrrrrrrrxxxx";
 constexpr int kUuidElementShift = 56;
+
+// mix_bits is a bijection, so ids never collide.
+std::uint64_t compute_id_bits(Element label, std::uint32_t index) {
+  return mix_bits(((static_cast<std::uint64_t>(label) + 1) << 32) | index);
+}
 
 // The inverse of mix_bits.
 constexpr std::uint64_t unmix_bits(std::uint64_t value) {
@@ -48,48 +61,6 @@ std::uint64_t decode_id_bits(std::string_view text, std::string_view pattern) {
   }
   return unmix_bits(bits);
 }
-
-// Builds one line on the stack, which avoids std::string's capacity checks.
-class LineWriter {
- public:
-  LineWriter& write_text(std::string_view text) {
-    std::memcpy(buffer_.data() + size_, text.data(), text.size());
-    size_ += text.size();
-    return *this;
-  }
-
-  template <typename Integer>
-  LineWriter& write_integer(Integer value) {
-    size_ = std::to_chars(buffer_.data() + size_, buffer_.end(), value).ptr - buffer_.data();
-    return *this;
-  }
-
-  LineWriter& write_value(std::string_view text, bool is_string) {
-    return is_string ? write_text("\"").write_text(text).write_text("\"") : write_text(text);
-  }
-
-  LineWriter& write_node(Element label, std::uint32_t index) {
-    const NodeId id(label, index);
-    write_text(R"("label":")").write_text(get_element_type(label).name).write_text(R"(","id":)");
-    return write_value(id.get_text(), id.is_string());
-  }
-
-  LineWriter& begin_property(std::string_view name) {
-    has_properties_ ? write_text(",\"") : write_text(R"(,"props":{")");
-    has_properties_ = true;
-    return write_text(name).write_text("\":");
-  }
-
-  std::string_view finish_line() {
-    write_text(has_properties_ ? "}}\n" : "}\n");
-    return {buffer_.data(), size_};
-  }
-
- private:
-  std::array<char, 512> buffer_;  // The longest event has under 420 bytes.
-  std::size_t size_ = 0;
-  bool has_properties_ = false;
-};
 
 void append_event_json(const Event& event, std::uint64_t seq, std::string& output) {
   const ElementType& type = get_element_type(event.element);
@@ -131,16 +102,21 @@ const ElementType& get_element_type(Element element) {
   return kElementTypes[static_cast<std::size_t>(element)];
 }
 
-NodeId::NodeId(Element label, std::uint32_t index)
-    : is_string_(label == Element::kCard || label == Element::kDevice) {
-  // mix_bits is a bijection, so ids never collide.
-  std::uint64_t bits = mix_bits(((static_cast<std::uint64_t>(label) + 1) << 32) | index);
+std::int64_t compute_integer_id(Element label, std::uint32_t index) {
+  return label == Element::kMerchant ? index + 1
+                                     : static_cast<std::int64_t>(compute_id_bits(label, index));
+}
+
+NodeId::NodeId(Element label, std::uint32_t index) : is_string_(has_string_id(label)) {
   if (is_string_) {
-    characters_[size_++] = label == Element::kCard ? 'c' : 'd';
-    for (; size_ <= 16; bits >>= 4) characters_[size_++] = kHexDigits[bits & 15];
+    std::uint64_t bits = compute_id_bits(label, index);
+    characters_[0] = label == Element::kCard ? 'c' : 'd';
+    for (std::size_t offset = 1; offset <= 16; offset += 2, bits >>= 8) {
+      std::memcpy(&characters_[offset], kHexDigitPairs[bits & 255].data(), 2);
+    }
+    size_ = 17;
   } else {
-    const std::int64_t id =
-        label == Element::kMerchant ? index + 1 : static_cast<std::int64_t>(bits);
+    const std::int64_t id = compute_integer_id(label, index);
     size_ = std::to_chars(characters_.begin(), characters_.end(), id).ptr - characters_.begin();
   }
 }

@@ -58,6 +58,12 @@ struct ElementType {
 
 const ElementType& get_element_type(Element element);
 
+constexpr bool has_string_id(Element label) {
+  return label == Element::kCard || label == Element::kDevice;
+}
+// The public id of an account or a merchant.
+std::int64_t compute_integer_id(Element label, std::uint32_t index);
+
 // The public id of a node, as text without quotes.
 class NodeId {
  public:

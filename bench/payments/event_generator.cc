@@ -23,6 +23,8 @@ constexpr double kTrendingChangeShare = 6'000.0 / 32'500;
 constexpr int kMaxTrendingDrawCount = 256;
 // A deleted card gets an owner again after this many events.
 constexpr std::uint64_t kCardReuseDelay = 250'000;
+// Up to this size, the stream soon writes to every page of the edges' states.
+constexpr std::uint64_t kMaxDensePaymentCount = 200'000'000;
 // A prime above every slot count, so that a walk with this stride visits each slot once per cycle.
 constexpr std::uint64_t kUsageStride = 4'294'967'291;
 
@@ -46,8 +48,8 @@ EventGenerator::EventGenerator(const GraphShape& shape)
       random_(shape.get_seed()),
       next_payment_id_(size_.payment_count + 1),
       next_transfer_id_(size_.transfer_count + 1),
-      payments_(payment_ring_size_),
-      usage_versions_(size_.usage_slot_count),
+      payments_(payment_ring_size_, size_.payment_count <= kMaxDensePaymentCount),
+      usage_versions_(size_.usage_slot_count, size_.payment_count <= kMaxDensePaymentCount),
       cards_(size_.card_count),
       devices_(size_.device_count),
       attribute_shifts_(size_.account_count + size_.merchant_count),
@@ -136,6 +138,7 @@ Event EventGenerator::change_payment(const Event& payment) {
 Event EventGenerator::upsert_usage(TimestampMs time) {
   const std::uint64_t slot = usage_cursor_;
   usage_cursor_ = (usage_cursor_ + kUsageStride) % size_.usage_slot_count;
+  usage_versions_.prefetch_value(usage_cursor_);
   Event usage = shape_.make_usage(slot);
   usage_versions_.get_mutable_value(slot) =
       encode_usage_version(slot, compute_usage_version(usage));
@@ -209,17 +212,26 @@ EventGenerator::PaymentState& EventGenerator::get_payment_state(std::uint64_t ed
 }
 
 std::optional<Event> EventGenerator::find_live_payment(std::uint64_t edge_id) {
-  const PaymentState state = payments_.get_value(edge_id % payment_ring_size_);
+  payments_.prefetch_value(edge_id % payment_ring_size_);
   const Event payment = shape_.make_payment(edge_id);
-  if (state.is_deleted || edge_id < cards_.get_value(payment.from).first_payment_id)
+  if (edge_id < cards_.get_value(payment.from).first_payment_id ||
+      payments_.get_value(edge_id % payment_ring_size_).is_deleted) {
     return std::nullopt;
+  }
   return payment;
 }
 
 Event EventGenerator::draw_live_payment(bool is_hub_required) {
+  // The candidates are the multiples of `stride` below `first_new_id`, then all ids from there.
+  const std::uint64_t stride = is_hub_required ? shape_.get_hub_id_stride() : 1;
+  const std::uint64_t first_new_id = std::max(oldest_payment_id_, size_.payment_count + 1);
+  const std::uint64_t first_multiple = (oldest_payment_id_ + stride - 1) / stride;
+  const std::uint64_t multiple_count = (first_new_id + stride - 1) / stride - first_multiple;
   while (true) {
-    const std::uint64_t edge_id =
-        oldest_payment_id_ + random_.draw_below(next_payment_id_ - oldest_payment_id_);
+    const std::uint64_t index =
+        random_.draw_below(multiple_count + next_payment_id_ - first_new_id);
+    const std::uint64_t edge_id = index < multiple_count ? (first_multiple + index) * stride
+                                                         : first_new_id + index - multiple_count;
     if (is_hub_required && !shape_.is_hub_payment(edge_id)) continue;
     if (const std::optional<Event> payment = find_live_payment(edge_id)) return *payment;
   }

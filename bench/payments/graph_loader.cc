@@ -13,6 +13,14 @@ constexpr double kPriorSeconds = 0.05;
 
 }  // namespace
 
+TimestampMs predict_load_end(MonotonicTime start_time, std::uint64_t confirmed_count,
+                             std::uint64_t total_count) {
+  const double rate = (static_cast<double>(confirmed_count) + kPriorEventCount) /
+                      (convert_to_seconds(get_monotonic_time() - start_time) + kPriorSeconds);
+  return get_wall_time_ms() +
+         static_cast<TimestampMs>(1000 * static_cast<double>(total_count - confirmed_count) / rate);
+}
+
 GraphLoader::GraphLoader(const GraphShape& shape, Timeline& timeline, BatchFormatter format_batch,
                          const LoadShard& shard)
     : shape_(shape),
@@ -46,12 +54,9 @@ void GraphLoader::observe_confirmation(std::uint64_t seq, MonotonicTime time) {
 }
 
 void GraphLoader::start_batch(std::uint64_t max_event_count) {
-  const double rate = (static_cast<double>(confirmed_seq_) + kPriorEventCount) /
-                      (convert_to_seconds(get_monotonic_time() - start_time_) + kPriorSeconds);
-  const double remaining_ms = 1000 * static_cast<double>(event_count_ - confirmed_seq_) / rate;
   const BatchRecord record = {.last_seq = std::min(started_seq_ + max_event_count, event_count_),
                               .time = shard_.load_end_time.value_or(
-                                  get_wall_time_ms() + static_cast<TimestampMs>(remaining_ms))};
+                                  predict_load_end(start_time_, confirmed_seq_, event_count_))};
   if (!shard_.load_end_time) timeline_.load_batches.push_back(record);
   batches_.push_back(std::async(std::launch::async, [this, record, first_index = started_seq_] {
     std::vector<Event> events;

@@ -10,17 +10,20 @@
 
 #include "bench/driver/workload.h"
 #include "bench/payments/timeline.h"
+#include "tools/shard.h"
 
 namespace epochgraph::bench {
 
-// One process's part of the initial graph: every `count`-th event, from number `index`.
-struct LoadShard {
-  std::uint64_t index = 0;
-  std::uint64_t count = 1;
+// One process's part of the initial graph.
+struct LoadShard : Shard {
   // Replaces the prediction of the load's end. Required, and the same for all, if `count`
   // exceeds 1.
   std::optional<TimestampMs> load_end_time;
 };
+
+// The wall time at which all `total_count` rows will be sent, at the rate since `start_time`.
+TimestampMs predict_load_end(MonotonicTime start_time, std::uint64_t confirmed_count,
+                             std::uint64_t total_count);
 
 class GraphLoader final : public EventSource {
  public:

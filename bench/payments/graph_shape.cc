@@ -36,6 +36,7 @@ constexpr std::uint32_t kAccountsPerFlag = 100;
 constexpr double kFlagSpanMs = 3'600'000;
 constexpr double kTransferSpanMs = 1'800'000;
 constexpr double kPaymentSpanMs = 1'200'000;
+constexpr std::uint64_t kMaxOutlierMs = 3ULL * 3'600'000;
 // The time in which the peak stream refreshes every USED edge of scale 1 once.
 constexpr double kUsageSpanMs = 195'000;
 // The new payments of 30 s at the peak rate.
@@ -66,7 +67,6 @@ double compute_age_fraction(std::uint64_t index, std::uint64_t count) {
 
 TimestampMs compute_time_offset(std::uint64_t bits) {
   constexpr std::uint64_t kMaxUsualDelayMs = 5000;
-  constexpr std::uint64_t kMaxOutlierMs = 3ULL * 3'600'000;
   const std::uint64_t percentile = bits % 100;
   const auto offset = static_cast<TimestampMs>(
       reduce_to_range(bits, percentile < 2 ? kMaxOutlierMs : kMaxUsualDelayMs));
@@ -104,6 +104,7 @@ GraphShape::GraphShape(double scale, std::uint64_t seed, const Profile& profile)
       size_(scale, profile),
       seed_(mix_bits(seed)),
       initial_hub_share_(kHubPaymentShare / std::max(1.0, scale)),
+      hub_id_stride_(static_cast<std::uint64_t>(std::max(1.0, scale))),
       card_payments_(size_.card_count, 0.52, 20 * scale),
       merchant_payments_(create_merchant_distribution(size_.merchant_count - 1, scale)),
       device_usages_(size_.device_count, 0.57, 3.4 * scale),
@@ -189,7 +190,9 @@ Event GraphShape::make_payment(std::uint64_t edge_id) const {
 }
 
 double GraphShape::get_hub_share(std::uint64_t edge_id) const {
-  return edge_id > size_.payment_count ? kHubPaymentShare : initial_hub_share_;
+  if (edge_id > size_.payment_count) return kHubPaymentShare;
+  if (hub_id_stride_ > 1 && edge_id % hub_id_stride_ != 0) return 0;
+  return initial_hub_share_ * static_cast<double>(hub_id_stride_);
 }
 
 std::uint32_t GraphShape::get_payment_merchant(std::uint64_t edge_id) const {
@@ -229,6 +232,18 @@ std::uint32_t GraphShape::get_payment_card(std::uint64_t edge_id) const {
 
 double GraphShape::get_card_payment_share(std::uint32_t card) const {
   return card_payments_.get_probability(card);
+}
+
+std::uint64_t GraphShape::get_payment_event_index(std::uint64_t edge_id) const {
+  return size_.count_nodes() + size_.card_count + size_.transfer_count + edge_id - 1;
+}
+
+std::uint64_t GraphShape::find_first_recent_payment(TimestampMs age_ms) const {
+  const double max_offset_ms = profile_.is_production ? kMaxOutlierMs : 0;
+  const double recent_share =
+      std::clamp((static_cast<double>(age_ms) + max_offset_ms + 1) / kPaymentSpanMs, 0.0, 1.0);
+  return 1 +
+         static_cast<std::uint64_t>((1 - recent_share) * static_cast<double>(size_.payment_count));
 }
 
 Event GraphShape::make_initial_event(std::uint64_t index, TimestampMs load_end_time) const {

@@ -57,6 +57,9 @@ class GraphShape {
   Event make_payment(std::uint64_t edge_id) const;  // Its amount is even.
 
   static bool is_initial_usage(std::uint64_t slot) { return slot % 33 != 32; }
+  // Of the initial payments, the hub has only ids that are multiples of this stride. It grows with
+  // the scale, so that a search for one of them takes the same number of draws at every scale.
+  std::uint64_t get_hub_id_stride() const { return hub_id_stride_; }
   bool is_hub_payment(std::uint64_t edge_id) const;
   std::uint32_t get_payment_card(std::uint64_t edge_id) const;
   double get_card_payment_share(std::uint32_t card) const;
@@ -72,6 +75,10 @@ class GraphShape {
   // The upsert number `index` (from 0) of the load: nodes, then OWNS, SENT, PAID and USED edges.
   // Timestamps precede `load_end_time`, apart from compute_time_offset().
   Event make_initial_event(std::uint64_t index, TimestampMs load_end_time) const;
+  // The `index` of the initial payment `edge_id`.
+  std::uint64_t get_payment_event_index(std::uint64_t edge_id) const;
+  // Every initial payment with a lower id precedes `load_end_time` by more than `age_ms`.
+  std::uint64_t find_first_recent_payment(TimestampMs age_ms) const;
 
  private:
   enum class Salt : std::uint8_t;
@@ -84,6 +91,7 @@ class GraphShape {
   GraphSize size_;
   std::uint64_t seed_;
   double initial_hub_share_;
+  std::uint64_t hub_id_stride_;
   PowerLaw card_payments_;
   PowerLaw merchant_payments_;  // Of the merchants other than the hub.
   PowerLaw device_usages_;

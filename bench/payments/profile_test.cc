@@ -47,6 +47,28 @@ TEST(StandardProfileTest, KeepsTheMerchantDegreesAndHubRatesAtFullSize) {
   EXPECT_NEAR(hub_counts[2], 12'000, 800);
 }
 
+TEST(StandardProfileTest, GivesTheHubItsShareOfTheInitialPaymentsAtEveryScale) {
+  constexpr int kPaymentCount = 2'000'000;
+  for (const double scale : {1.0, 2.5, kMaxScale}) {
+    const GraphShape shape(scale, 1);
+    int hub_count = 0;
+    for (int edge_id = 1; edge_id <= kPaymentCount; ++edge_id)
+      hub_count += shape.is_hub_payment(edge_id) ? 1 : 0;
+    EXPECT_NEAR(hub_count / shape.get_merchant_payment_share(0) / kPaymentCount, 1, 0.1) << scale;
+  }
+}
+
+TEST(StandardProfileTest, FindsTheFirstPaymentOfATimeWindow) {
+  const GraphShape shape(kMaxScale, 1);
+  const std::uint64_t edge_id = shape.find_first_recent_payment(60'000);
+  const Event previous =
+      shape.make_initial_event(shape.get_payment_event_index(edge_id - 1), kStartTime);
+  EXPECT_EQ(previous.edge_id, edge_id - 1);
+  EXPECT_THAT(kStartTime - previous.at.value(),
+              testing::AllOf(testing::Gt(60'000), testing::Lt(60'005)));
+  EXPECT_EQ(GraphShape(kMaxScale, 1, kProduction).find_first_recent_payment(60'000), 1);
+}
+
 TEST(EventPrefetcherTest, ReturnsTheEventsOfTheGenerator) {
   const GraphShape shape(kMinScale, 1, kProduction);
   EventGenerator expected_generator(shape);

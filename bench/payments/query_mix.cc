@@ -68,27 +68,47 @@ std::span<const std::size_t> get_checkout_percentages(const Profile& profile) {
   return kStandardPercentages;
 }
 
-void format_query_parameters(const GraphShape& shape, CheckoutQuery kind, std::uint64_t payment_id,
-                             std::string& parameters) {
-  if (kind == CheckoutQuery::kMerchantVelocity || kind == CheckoutQuery::kMerchantDistinctCards) {
-    parameters = R"({"merchant":)";
-    parameters += NodeId(Element::kMerchant, shape.make_payment(payment_id).to).get_text();
-  } else {
-    parameters = R"({"card":")";
-    parameters += NodeId(Element::kCard, shape.get_payment_card(payment_id)).get_text();
-    parameters += '"';
+void format_query_parameters(const GraphShape& shape, std::optional<CheckoutQuery> kind,
+                             std::uint64_t payment_id, std::string& parameters) {
+  const bool is_by_merchant =
+      kind == CheckoutQuery::kMerchantVelocity || kind == CheckoutQuery::kMerchantDistinctCards;
+  const bool is_production = shape.get_profile().is_production;
+  const auto append_parameter = [&](std::string_view name, std::string_view value, bool is_string) {
+    const std::string_view quote = is_string ? "\"" : "";
+    for (const std::string_view part : {name, quote, value, quote}) parameters += part;
+    parameters += ',';
+  };
+  parameters = "{";
+  if (is_by_merchant || (!kind && is_production)) {
+    append_parameter(R"("merchant":)",
+                     NodeId(Element::kMerchant, shape.make_payment(payment_id).to).get_text(),
+                     false);
   }
-  if (kind == CheckoutQuery::kMerchantCardTesting) {
-    const bool is_uuid = shape.get_profile().is_production;
-    fmt::format_to(std::back_inserter(parameters), R"(,"payment":{0}{1}{0})", is_uuid ? "\"" : "",
-                   EdgeIdText(Element::kPaid, payment_id, is_uuid).get_text());
+  if (!is_by_merchant) {
+    append_parameter(R"("card":)",
+                     NodeId(Element::kCard, shape.get_payment_card(payment_id)).get_text(), true);
   }
-  parameters += '}';
+  if (!kind || kind == CheckoutQuery::kMerchantCardTesting) {
+    append_parameter(R"("payment":)",
+                     EdgeIdText(Element::kPaid, payment_id, is_production).get_text(),
+                     is_production);
+  }
+  parameters.back() = '}';
 }
 
 QueryMix::QueryMix(const GraphShape& shape, const PaymentStream& stream, PaymentChoice choice,
                    std::string_view template_name)
-    : shape_(shape), stream_(stream), choice_(choice) {
+    : shape_(shape),
+      stream_(stream),
+      choice_(choice),
+      templates_(get_checkout_templates(shape.get_profile())) {
+  if (template_name == kCombinedTemplateName) {
+    QueryTemplate combined{std::string(template_name)};
+    for (const QueryTemplate& part : templates_) combined.combined_texts.push_back(part.text);
+    templates_ = {combined};
+    template_indexes_ = {0};
+    return;
+  }
   const std::span<const std::size_t> percentages = get_checkout_percentages(shape.get_profile());
   for (std::size_t index = 0; index < percentages.size(); ++index) {
     if (template_name.empty() || template_name == get_templates()[index].name) {
@@ -100,10 +120,6 @@ QueryMix::QueryMix(const GraphShape& shape, const PaymentStream& stream, Payment
   }
 }
 
-const std::vector<QueryTemplate>& QueryMix::get_templates() const {
-  return get_checkout_templates(shape_.get_profile());
-}
-
 bool QueryMix::draw_query(Random& random, Query& query) const {
   const SentPayment payment = choice_ == PaymentChoice::kLastSent
                                   ? stream_.get_last_sent_payment()
@@ -111,8 +127,10 @@ bool QueryMix::draw_query(Random& random, Query& query) const {
   if (payment.edge_id == 0) return false;
   query.template_index = template_indexes_[random.draw_below(template_indexes_.size())];
   query.min_position = payment.seq;
-  format_query_parameters(shape_, CheckoutQuery(query.template_index), payment.edge_id,
-                          query.parameters);
+  std::optional<CheckoutQuery> kind;
+  if (templates_[query.template_index].combined_texts.empty())
+    kind = CheckoutQuery(query.template_index);
+  format_query_parameters(shape_, kind, payment.edge_id, query.parameters);
   return true;
 }
 

@@ -27,8 +27,12 @@ const std::vector<QueryTemplate>& get_checkout_templates(const Profile& profile 
 std::span<const std::size_t> get_checkout_percentages(const Profile& profile);
 
 // Overwrites `parameters` with the JSON object with which `kind` scores the payment `payment_id`.
-void format_query_parameters(const GraphShape& shape, CheckoutQuery kind, std::uint64_t payment_id,
-                             std::string& parameters);
+// Without `kind`, it has the parameters of all templates.
+void format_query_parameters(const GraphShape& shape, std::optional<CheckoutQuery> kind,
+                             std::uint64_t payment_id, std::string& parameters);
+
+// The template that runs all others in one request.
+inline constexpr std::string_view kCombinedTemplateName = "all";
 
 enum class PaymentChoice : std::uint8_t {
   kRecentlyConfirmed,
@@ -42,13 +46,14 @@ class QueryMix final : public QuerySource {
   QueryMix(const GraphShape& shape, const PaymentStream& stream, PaymentChoice choice,
            std::string_view template_name);
 
-  const std::vector<QueryTemplate>& get_templates() const override;
+  const std::vector<QueryTemplate>& get_templates() const override { return templates_; }
   bool draw_query(Random& random, Query& query) const override;
 
  private:
   const GraphShape& shape_;
   const PaymentStream& stream_;
   PaymentChoice choice_;
+  std::vector<QueryTemplate> templates_;
   std::vector<std::size_t> template_indexes_;  // Each occurs in proportion to its share.
 };
 

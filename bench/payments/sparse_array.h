@@ -13,7 +13,14 @@ namespace epochgraph::bench {
 template <typename Value>
 class SparseArray {
  public:
-  explicit SparseArray(std::uint64_t size) : pages_(size / kPageSize + 1) {}
+  // With `is_dense`, a page is an array from its first write, which saves a cache miss per access.
+  explicit SparseArray(std::uint64_t size, bool is_dense = false)
+      : pages_(size / kPageSize + 1), is_dense_(is_dense) {}
+
+  [[gnu::always_inline]] void prefetch_value(std::uint64_t index) const {
+    const Page& page = pages_[index / kPageSize];
+    if (!page.dense.empty()) __builtin_prefetch(&page.dense[index % kPageSize]);
+  }
 
   Value get_value(std::uint64_t index) const {
     const Page& page = pages_[index / kPageSize];
@@ -25,7 +32,7 @@ class SparseArray {
   // The reference is valid until the next call.
   Value& get_mutable_value(std::uint64_t index) {
     Page& page = pages_[index / kPageSize];
-    if (page.sparse.size() == kMaxSparseCount) {
+    if (is_dense_ ? page.dense.empty() : page.sparse.size() == kMaxSparseCount) {
       page.dense.resize(kPageSize);
       for (const auto& [offset, value] : std::exchange(page.sparse, {})) page.dense[offset] = value;
     }
@@ -42,6 +49,7 @@ class SparseArray {
   };
 
   std::vector<Page> pages_;
+  const bool is_dense_;
 };
 
 }  // namespace epochgraph::bench

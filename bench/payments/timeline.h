@@ -36,11 +36,12 @@ Timeline read_timeline(const std::filesystem::path& path);
 
 using EventVisitor = absl::FunctionRef<void(const Event& event, std::uint64_t seq)>;
 
-// Visits the events for which `is_selected` holds, in order. Calls `is_selected` on many threads.
-void replay_load(const Timeline& timeline, const GraphShape& shape,
+// Visits the events for which `is_selected` holds, in order, except the payments below
+// `first_payment_id`. Calls `is_selected` on many threads.
+void replay_load(const Timeline& timeline, const GraphShape& shape, std::uint64_t first_payment_id,
                  absl::FunctionRef<bool(const Event&)> is_selected,
                  absl::FunctionRef<void(const Event&)> visit_event);
-// `generator` is new.
+// `generator` is new. It runs ahead on another thread, so `visit_event` must not use it.
 void replay_stream(const Timeline& timeline, EventGenerator& generator, EventVisitor visit_event);
 
 }  // namespace epochgraph::bench

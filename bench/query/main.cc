@@ -15,9 +15,6 @@
 namespace epochgraph::bench {
 namespace {
 
-// A run starts no further query after this much CPU time.
-constexpr Duration kMaxRunTime = 300ms;
-
 Duration get_cpu_time() {
   timespec time{};
   clock_gettime(CLOCK_THREAD_CPUTIME_ID, &time);
@@ -31,6 +28,7 @@ struct Options {
   InProcessOptions cluster{.partition_count = 60, .work_budget = 20'000};
   std::uint64_t query_count = 20'000;
   std::uint32_t repeat_count = 3;
+  std::uint32_t max_run_ms = 300;
   std::uint32_t concurrency = 64;
   std::vector<std::size_t> batch_sizes{FragmentExecution::kMaxBatchSize};
   std::string event_file;
@@ -139,7 +137,7 @@ class QueryBenchmark {
       const Duration now = get_cpu_time();
       totals_.storage_time += now - storage_start;
       totals_.total_time = now - start;
-      if (totals_.total_time > kMaxRunTime) end_count = totals_.query_count;
+      if (totals_.total_time > options_.max_run_ms * 1ms) end_count = totals_.query_count;
       messages_.swap(replies_);
       message_count_ = 0;
     }
@@ -248,6 +246,9 @@ int main(int argument_count, char** arguments) {
   app.add_option("--batch-size", options.batch_sizes,
                  "Sub-requests that a server runs together; one line of results for each value")
       ->check(CLI::Range(std::size_t{1}, FragmentExecution::kMaxBatchSize));
+  app.add_option("--max-run-ms", options.max_run_ms,
+                 "CPU time after which a run starts no query; raise it under Valgrind")
+      ->capture_default_str();
   app.add_option("--template", options.template_names, "Run only these templates");
   CLI::Option* events =
       app.add_option("--event-file", options.event_file, "Another graph, as JSON Lines")

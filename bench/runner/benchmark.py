@@ -139,7 +139,7 @@ class Benchmark:
             if value := getattr(options, name):
                 arguments += ["--" + name.replace("_", "-"), value]
         if self.kafka_brokers:
-            arguments += ["--kafka-brokers", self.kafka_brokers]
+            arguments += ["--kafka-brokers", self.kafka_brokers.addresses]
         if options.protocol != "http":
             arguments += ["--query-url", *self.cluster.get_urls(options.protocol)]
             # A Bolt connection runs one query at a time.
@@ -153,7 +153,7 @@ class Benchmark:
 
         def pin_run(driver_pid):
             if cpus:
-                pin_driver(driver_pid, cpus)
+                pin_driver(driver_pid, cpus, arguments[arguments.index("--event-rate") + 1])
 
         cpu_list = self.options.driver_cpus
         stream = TOPIC_STREAM if self.kafka_brokers else STREAM
@@ -188,8 +188,8 @@ class Benchmark:
         )
         arguments = self.get_driver_arguments(query_rate, event_rate) + options.driver_args
         arguments += ["--wait-accepted"] if fault_name == "pause-partition" else []
-        fault = (fault_name, options.fault_at, options.fault_seconds) if fault_name else None
-        run = self.measure_run(arguments, options.seconds, fault)
+        fault = (fault_name, options.fault_at, options.fault_seconds, self.kafka_brokers)
+        run = self.measure_run(arguments, options.seconds, fault if fault_name else None)
         run.update(query_rate=query_rate, event_rate=event_rate)
         run["is_sustained"] = is_sustained(run, options.max_p99_ms)
         sizes = [
@@ -220,7 +220,9 @@ class Benchmark:
     def collect_report(self):
         self.load_graph()
         if self.kafka_brokers:
-            start_source(self.cluster, self.kafka_brokers)
+            start_source(
+                self.cluster, self.kafka_brokers.addresses, PROFILE_SCHEMAS[self.options.profile]
+            )
         (self.state_directory / "samples.jsonl").write_text("")
         event_cost = self.measure_event_cost()
         runs = self.perform_runs()

@@ -1,13 +1,17 @@
 """scripts/bench-peers --breadth: 37 queries of another schema, beside PostgreSQL."""
 
+import argparse
 import json
+import math
 import re
 import statistics
+import time
 
 from .banking_graph import EDGE_FILES, NODE_FILES, BankingGraph
 from .cluster import create_directory
 from .driver import run_driver
 from .peer_servers import PEER_DIRECTORY, read_statements, start_epochgraph, start_postgresql
+from .peer_session import CONNECTION_COUNTS, get_client_arguments
 from .report_table import format_table
 from .system import log_progress
 
@@ -16,6 +20,7 @@ PARAMETER_SET_COUNT = 500
 # Each server gets the better of these numbers of queries in flight.
 CONCURRENCIES = [32, 512]
 TIMEOUT_SECONDS = 10
+WARMUP_SECONDS = 0.5
 
 
 def write_query_file(path, graph, queries):
@@ -27,23 +32,60 @@ def write_query_file(path, graph, queries):
                 file.write(json.dumps({"name": name, "query": text, "params": parameters}) + "\n")
 
 
+def choose_concurrencies(single_p50_ms: float, options: argparse.Namespace) -> list[int]:
+    """Returns numbers of queries in flight whose queue is at most half the latency limit."""
+    max_count = options.core_count * max(1, int(options.max_p99_ms / 2 / single_p50_ms))
+    return sorted({min(count, max(max_count, CONNECTION_COUNTS[0])) for count in CONCURRENCIES})
+
+
+def select_trials(
+    peer_trials: list[dict], own_trials: list[dict], max_p99_ms: float
+) -> tuple[dict, dict]:
+    """Each side counts with its fastest trial within the limit, or else with its lowest p99.
+
+    If the peer's p99 is above max_p99_ms, it becomes the limit of epochgraph."""
+
+    def select_trial(trials: list[dict], limit_ms: float) -> dict:
+        return max(
+            trials,
+            key=lambda trial: (
+                -max(trial["query_p99_ms"] or math.inf, limit_ms),
+                trial["queries_per_second"],
+            ),
+        )
+
+    peer_trial = select_trial(peer_trials, max_p99_ms)
+    return peer_trial, select_trial(own_trials, max(max_p99_ms, peer_trial["query_p99_ms"] or 0))
+
+
 def measure_query(server, query_path, name, options):
     """Returns the figures of one query, and its answers by parameters."""
 
-    def run_clients(concurrency, seconds, sample_interval):
+    def run_clients(concurrency, seconds=1, sample_interval=0):
+        warmup_seconds = WARMUP_SECONDS if concurrency > 1 else 0.1
         arguments = ["replay", "--state-dir", server.directory, *server.driver_arguments]
         arguments += ["--queries", query_path, "--template", name, "--seconds", seconds]
-        arguments += ["--warmup-seconds", 0.2, "--query-rate", 0, "--concurrency", concurrency]
         arguments += [
-            "--connections",
-            8,
-            "--query-threads",
-            2,
-            "--timeout-ms",
-            900 * TIMEOUT_SECONDS,
+            "--warmup-seconds",
+            warmup_seconds,
+            "--query-rate",
+            0,
+            "--concurrency",
+            concurrency,
         ]
+        arguments += get_client_arguments(concurrency, CONNECTION_COUNTS[0])
+        arguments += ["--timeout-ms", 900 * TIMEOUT_SECONDS]
         arguments += ["--max-staleness-ms", 0, "--sample-interval", sample_interval]
-        return run_driver(arguments, options.driver_cpus)
+        readings = []
+
+        def read_clocks(_driver_pid: int) -> None:
+            for delay in (0, seconds):
+                time.sleep(delay)
+                readings.append((server.read_cpu_seconds(), time.monotonic()))
+
+        report = run_driver(arguments, options.driver_cpus, {"measuring": read_clocks})
+        core_count = (readings[1][0] - readings[0][0]) / (readings[1][1] - readings[0][1])
+        return report | {"cpu_us": 1e6 * core_count / max(report["queries_per_second"], 1e-3)}
 
     single = run_clients(1, 1, 1)
     if single["answer_count"] < 3 and not single["errors"]:
@@ -52,19 +94,16 @@ def measure_query(server, query_path, name, options):
     samples = [json.loads(line) for line in sample_path.read_text().splitlines()]
     sample_path.unlink()
     figures = {"p50_ms": single["query_p50_ms"], "nonempty_ratio": single["nonempty_ratio"]}
-    figures["errors"] = single["errors"]
+    figures |= {"errors": single["errors"], "trials": []}
     if not single["errors"]:
-        # More queries in flight than finish within a second would only measure the queue.
-        concurrencies = {
-            max(1, min(count, int(2000 / single["query_p50_ms"]))) for count in CONCURRENCIES
-        }
-        figures["queries_per_second"] = max(
-            run_clients(count, 1, 0)["queries_per_second"] for count in concurrencies
-        )
+        figures["trials"] = [
+            {key: trial[key] for key in ("queries_per_second", "query_p99_ms", "cpu_us")}
+            for trial in map(run_clients, choose_concurrencies(single["query_p50_ms"], options))
+        ]
     return figures, {json.dumps(sample["params"]): sample["rows"] for sample in samples}
 
 
-def compare_results(name, peer_result, own_result):
+def compare_results(name, peer_result, own_result, max_p99_ms):
     (peer, peer_answers), (own, own_answers) = peer_result, own_result
     common_keys = peer_answers.keys() & own_answers.keys()
     mismatches = [
@@ -73,12 +112,14 @@ def compare_results(name, peer_result, own_result):
         if peer_answers[key] != own_answers[key]
     ]
     mismatches += [f"{name} failed: {side['errors']}" for side in (peer, own) if side["errors"]]
-    rates = [side.get("queries_per_second") for side in (own, peer)]
+    if peer["trials"] and own["trials"]:
+        peer_trial, own_trial = select_trials(peer["trials"], own["trials"], max_p99_ms)
+        peer, own = peer | peer_trial, own | own_trial
     return {
         "postgresql": peer,
         "epochgraph": own,
-        "latency_ratio": peer["p50_ms"] / own["p50_ms"],
-        "throughput_ratio": rates[0] / rates[1] if all(rates) else None,
+        "throughput_ratio": own.get("queries_per_second", 0)
+        / (peer.get("queries_per_second") or math.inf),
         "compared_answers": len(common_keys),
         "mismatches": mismatches[:3],
     }
@@ -114,7 +155,7 @@ def compare_size(customer_count, options):
             )
             own_results = measure_queries(server)
     return {
-        name: compare_results(name, *pair)
+        name: compare_results(name, *pair, options.max_p99_ms)
         for name, *pair in zip(queries, peer_results, own_results)
     }
 
@@ -124,6 +165,10 @@ def format_size(customer_count, results):
         f"{customer_count:,} customers",
         "peer p50 ms",
         "ours p50 ms",
+        "peer p99 ms",
+        "ours p99 ms",
+        "peer CPU us",
+        "ours CPU us",
         "peer q/s",
         "ours q/s",
         "q/s ratio",
@@ -133,14 +178,15 @@ def format_size(customer_count, results):
         [name]
         + [
             result[side].get(figure)
-            for figure in ("p50_ms", "queries_per_second")
+            for figure in ("p50_ms", "query_p99_ms", "cpu_us", "queries_per_second")
             for side in ("postgresql", "epochgraph")
         ]
         + [result["throughput_ratio"], result["compared_answers"]]
         for name, result in results.items()
     ]
-    ratios = [result["throughput_ratio"] or result["latency_ratio"] for result in results.values()]
-    return f"{format_table(header, rows)}\ngeometric mean: {statistics.geometric_mean(ratios):.2f}"
+    ratios = [result["throughput_ratio"] for result in results.values()]
+    mean = statistics.geometric_mean(ratios) if all(ratios) else 0
+    return f"{format_table(header, rows)}\ngeometric mean: {mean:.2f}, lowest: {min(ratios):.2f}"
 
 
 def compare_breadth(options):
@@ -150,4 +196,9 @@ def compare_breadth(options):
     }
     results = [result for size in sizes.values() for result in size.values()]
     text = "\n\n".join(format_size(count, size) for count, size in sizes.items())
-    return {"sizes": sizes}, text, [line for result in results for line in result["mismatches"]]
+    report = {
+        "min_breadth_ratio": min(result["throughput_ratio"] for result in results),
+        "max_p99_ms": options.max_p99_ms,
+        "sizes": sizes,
+    }
+    return report, text, [line for result in results for line in result["mismatches"]]

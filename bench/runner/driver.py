@@ -88,14 +88,14 @@ def compute_work_figures(metrics):
 def measure_run(
     cluster, arguments, seconds, stream, cpu_list=None, fault=None, on_start=None, on_measuring=None
 ):
-    """Runs `epochgraph-bench run` or `replay`. fault is (name, start_seconds, duration_seconds)."""
+    """Runs `epochgraph-bench run` or `replay`. fault is the last arguments of FaultInjector."""
     start_seq = cluster.get_stream(stream)["accepted_seq"]
     arguments = [*arguments, *get_connection_arguments(cluster)]
     arguments += ["--seconds", seconds, "--stream", stream, "--start-seq", start_seq]
     start_metrics = cluster.read_metrics()
     stop_event = threading.Event()
     monitor = ResourceMonitor(cluster, seconds, stop_event=stop_event)
-    injector = FaultInjector(cluster, *fault, stop_event) if fault else None
+    injector = FaultInjector(cluster, stop_event, *fault) if fault else None
 
     with contextlib.ExitStack() as cleanup:
 

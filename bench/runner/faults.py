@@ -9,8 +9,10 @@ import time
 from pathlib import Path
 
 from .cluster import run_command
+from .kafka_source import fetch_source_status
 from .system import BUILD_DIRECTORY, BenchmarkError, log_progress
 
+KAFKA_FAULT_NAMES = ["kill-consumer", "pause-consumer", "kill-broker", "kill-consumer+broker"]
 FAULT_NAMES = [
     *(
         f"{action}-{role}"
@@ -18,6 +20,7 @@ FAULT_NAMES = [
         for action in ("kill", "pause", "cut-off", "slow-disk")
     ),
     *("kill-gateway", "pause-gateway", "pause-partition"),
+    *KAFKA_FAULT_NAMES,
 ]
 STATUS_INTERVAL_SECONDS = 0.25
 RECOVERY_TIMEOUT_SECONDS = 300
@@ -32,6 +35,11 @@ def select_nodes(cluster, target):
     if target == "leader":
         leader_id = cluster.get_status()["leader"]
         return [node for node in nodes if node["id"] == leader_id]
+    if target == "broker":
+        return []
+    if target.startswith("consumer"):
+        consumer_id = fetch_source_status(cluster)["node"]
+        return [node for node in nodes if node["id"] == consumer_id]
     if target == "gateway":
         return [node for node in nodes if "gateway" in node["roles"]][-1:]
     replicas = [node for node in nodes if 0 in node["partitions"]]
@@ -163,11 +171,12 @@ class FaultInjector(threading.Thread):
 
     Call prepare_fault first. Setting stop_event cancels the fault, or undoes it early."""
 
-    def __init__(self, cluster, name, start_seconds, duration_seconds, stop_event):
+    def __init__(self, cluster, stop_event, name, start_seconds, duration_seconds, brokers=None):
         super().__init__(daemon=True)
         self.cluster = cluster
         self.action, target = name.rsplit("-", 1)
         self.nodes = select_nodes(cluster, target)
+        self.brokers = brokers if target.endswith("broker") else None
         self.stop_event = stop_event
         self.report = {
             "name": name,
@@ -180,10 +189,12 @@ class FaultInjector(threading.Thread):
     def run(self):
         if self.stop_event.wait(self.report["start_seconds"]):
             return
-        log_progress(f"  {self.action} {' '.join(self.report['nodes'])}")
+        log_progress(f"  {self.report['name']} {' '.join(self.report['nodes'])}")
         seconds = self.report["duration_seconds"]
         try:
             with contextlib.ExitStack() as faults:
+                if self.brokers:
+                    faults.enter_context(self.brokers.kill_partition_leader())
                 for node in self.nodes:
                     faults.enter_context(FAULT_ACTIONS[self.action](self.cluster, node, seconds))
                 self.stop_event.wait(seconds)

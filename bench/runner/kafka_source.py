@@ -2,9 +2,11 @@
 
 import contextlib
 import json
+import signal
 import time
+from dataclasses import dataclass
 from pathlib import Path
-from typing import Iterator, Optional
+from typing import Any, Iterator, Optional
 
 from .cluster import Cluster, run_command
 from .system import REPOSITORY_ROOT, BenchmarkError, log_progress
@@ -14,13 +16,31 @@ TOPIC = "payments"
 TOPIC_STREAM = f"{TOPIC}/0"
 LOCAL_BROKERS = "local"
 START_TIMEOUT_SECONDS = 60
+SOURCE_PATH = f"/v1/sources/{TOPIC}"
+MAPPING_PATH = REPOSITORY_ROOT / "bench/payments/mapping.json"
+
+
+@dataclass
+class Brokers:
+    addresses: str
+    local_cluster: Any = None  # The KafkaCluster, if this benchmark has started it.
+
+    @contextlib.contextmanager
+    def kill_partition_leader(self) -> Iterator[None]:
+        """Restarts it afterwards, and waits until it is an in-sync replica."""
+        kafka = self.local_cluster
+        broker_id = kafka.wait_for_partition(TOPIC)["leader_id"]
+        kafka.stop_broker(broker_id, signal.SIGKILL)
+        yield
+        kafka.start_brokers([broker_id])
+        kafka.wait_for_partition(TOPIC, in_sync_count=len(kafka.broker_ids))
 
 
 @contextlib.contextmanager
-def open_brokers(brokers: Optional[str], directory: Path) -> Iterator[Optional[str]]:
-    """Yields `brokers`, or for LOCAL_BROKERS the addresses of a new Kafka cluster with TOPIC."""
+def open_brokers(brokers: Optional[str], directory: Path) -> Iterator[Optional[Brokers]]:
+    """Yields `brokers`, or for LOCAL_BROKERS a new Kafka cluster with TOPIC."""
     if brokers != LOCAL_BROKERS:
-        yield brokers
+        yield Brokers(brokers) if brokers else None
         return
     # Of the scripts that import this module, only scripts/bench has tests/ in its path.
     from peers.kafka.brokers import KafkaCluster
@@ -29,16 +49,33 @@ def open_brokers(brokers: Optional[str], directory: Path) -> Iterator[Optional[s
     command = ["scripts/install-maven-packages", "tests/peers/kafka/pom.xml", "build/kafka"]
     run_command(command, cwd=REPOSITORY_ROOT)
     with KafkaCluster(directory / "kafka") as kafka:
-        kafka.create_topic(TOPIC)
-        yield kafka.brokers
+        # Broker 1 is the only controller. As the last replica it never leads, so it is not killed.
+        kafka.create_topic(TOPIC, broker_ids=kafka.broker_ids[::-1])
+        yield Brokers(kafka.brokers, kafka)
 
 
-def start_source(cluster: Cluster, brokers: str) -> None:
-    path = f"/v1/sources/{TOPIC}"
+def load_mapping(schema_path: Path) -> list[dict]:
+    """Returns the mapping without the properties that only another profile has."""
+    schema, mapping = json.loads(schema_path.read_text()), json.loads(MAPPING_PATH.read_text())
+    for entry in mapping:
+        element = (
+            schema["edges"][entry["type"]] if "type" in entry else schema["nodes"][entry["label"]]
+        )
+        for name in entry.get("props", {}).keys() - element.get("props", {}).keys():
+            del entry["props"][name]
+    return mapping
+
+
+def fetch_source_status(cluster: Cluster) -> dict:
+    return json.loads(cluster.send_request(SOURCE_PATH))
+
+
+def start_source(cluster: Cluster, brokers: str, schema_path: Path) -> None:
     definition = {"brokers": brokers, "topic": TOPIC, "start": "earliest", "on_invalid": "halt"}
-    cluster.send_request(path, "PUT", json.dumps(definition).encode())
+    definition["mapping"] = load_mapping(schema_path)
+    cluster.send_request(SOURCE_PATH, "PUT", json.dumps(definition).encode())
     deadline = time.monotonic() + START_TIMEOUT_SECONDS
-    while (status := json.loads(cluster.send_request(path)))["state"] != "running":
+    while (status := fetch_source_status(cluster))["state"] != "running":
         if status["state"] == "halted" or time.monotonic() > deadline:
             raise BenchmarkError(f"source {TOPIC} is {status['state']}: {status['error']}")
         time.sleep(0.1)

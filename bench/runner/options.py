@@ -5,7 +5,7 @@ import math
 import shlex
 from pathlib import Path
 
-from .faults import FAULT_NAMES
+from .faults import FAULT_NAMES, KAFKA_FAULT_NAMES
 from .kafka_source import LOCAL_BROKERS, TOPIC
 from .system import PROFILE_SCHEMAS, SERVER_PROGRAM, get_core_count, get_memory_bytes
 
@@ -115,9 +115,9 @@ def add_workload_options(group):
         nargs="?",
         const=LOCAL_BROKERS,
         metavar="BROKERS",
-        help=f"send the events through the empty topic {TOPIC} (default: start three brokers)",
+        help=f"map the events from the empty topic {TOPIC} (default: start three brokers)",
     )
-    add("--template", help="send only this query template")
+    add("--template", help="send only this query template; `all`: every one in each request")
     add("--no-check", action="store_true", help="skip the oracle, for tuning runs")
     add(
         "--driver-args",
@@ -208,6 +208,11 @@ def parse_options(arguments=None):
         parser.error("--capacity excludes --no-check")
     if options.kafka and (options.schema or "pause-partition" in options.fault):
         parser.error("--kafka excludes --schema and --fault pause-partition")
+    for name in set(options.fault) & set(KAFKA_FAULT_NAMES):
+        if not options.kafka:
+            parser.error(f"--fault {name} needs --kafka")
+        if name.endswith("broker") and options.kafka != LOCAL_BROKERS:
+            parser.error(f"--fault {name} needs --kafka without BROKERS")
     if options.kafka == LOCAL_BROKERS and (options.url or options.keep):
         parser.error("--url and --keep need the BROKERS of --kafka")
     if options.fault and options.fault_at + options.fault_seconds >= options.seconds:

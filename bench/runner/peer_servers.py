@@ -13,10 +13,11 @@ import subprocess
 import tempfile
 import time
 from pathlib import Path
-from typing import Callable
+from typing import Callable, Sequence
 
 from .cluster import LocalCluster, create_directory, run_command
 from .driver import get_connection_arguments
+from .resource_monitor import TICKS_PER_SECOND
 from .system import REPOSITORY_ROOT, BenchmarkError
 from .system import find_free_ports, get_memory_bytes, log_progress, pin_command
 
@@ -55,6 +56,24 @@ class Server:
     # Runs the statements named "before load" or "after load".
     prepare_database: Callable[[str], None]
     client: object = None
+    process_ids: Sequence[int] = ()
+
+    def read_cpu_seconds(self) -> float:
+        """Returns the CPU time of the server's processes and of their children, dead or alive."""
+        # A child that exits during a pass may count twice, or not at all.
+        previous, current = None, self.read_tick_counts()
+        while previous is None or previous.keys() != current.keys():
+            previous, current = current, self.read_tick_counts()
+        return sum(current.values()) / TICKS_PER_SECOND
+
+    def read_tick_counts(self) -> dict[Path, int]:
+        tick_counts = {}
+        for path in Path("/proc").glob("[0-9]*/stat"):
+            with contextlib.suppress(FileNotFoundError, ProcessLookupError):
+                fields = path.read_text().rsplit(")", 1)[1].split()
+                if {int(path.parent.name), int(fields[1])} & set(self.process_ids):
+                    tick_counts[path] = sum(map(int, fields[11:15]))
+        return tick_counts
 
 
 def read_statements(path):
@@ -111,7 +130,7 @@ def run_server(command, directory, stop_signal, check_ready, **options):
             if process.poll() is not None or time.monotonic() > deadline:
                 raise BenchmarkError(f"{command} did not start:\n{log_path.read_text()[-2000:]}")
             time.sleep(0.1)
-        yield
+        yield process.pid
     finally:
         process.send_signal(stop_signal)
         process.wait()
@@ -144,7 +163,7 @@ def start_postgresql(cpu_list, statement_paths, extra_settings):
             signal.SIGQUIT,
             lambda: run_sql("SELECT 1"),
             **user,
-        ):
+        ) as process_id:
             yield Server(
                 "postgresql",
                 run_sql("SHOW server_version"),
@@ -154,6 +173,7 @@ def start_postgresql(cpu_list, statement_paths, extra_settings):
                     "\n".join(read_statements(path)[name] for path in statement_paths)
                 ),
                 run_sql,
+                [process_id],
             )
 
 
@@ -210,5 +230,11 @@ def start_epochgraph(options, schema_path):
         cluster.generate_cluster(1, 1, ["--partitions", options.partitions, *options.cluster_args])
         cluster.put_schema(schema_path)
         yield Server(
-            "epochgraph", "", directory, get_connection_arguments(cluster), lambda _: None, cluster
+            "epochgraph",
+            "",
+            directory,
+            get_connection_arguments(cluster),
+            lambda _: None,
+            cluster,
+            [node["pid"] for node in cluster.get_nodes()],
         )

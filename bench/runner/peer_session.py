@@ -24,6 +24,15 @@ REPORTED_FIGURES = (
 )
 
 
+def get_client_arguments(concurrency: int, connection_count: int) -> list:
+    return [
+        *("--query-threads", DRIVER_THREAD_COUNT),
+        *("--connections", connection_count // DRIVER_THREAD_COUNT),
+        # A peer executes the queries of one connection in turn.
+        *("--pipeline-depth", max(1, min(8, concurrency // connection_count))),
+    ]
+
+
 def select_best_trial(trials: list[dict]) -> dict:
     """Returns the fastest trial within the limit, or if there is none, the fastest of all."""
     return max(trials, key=lambda trial: (trial["is_within_limit"], trial["queries_per_second"]))
@@ -88,10 +97,7 @@ class PaymentsSession:
                 *(*self.server.driver_arguments, "--start-seq", self.position),
                 *("--seconds", seconds, "--warmup-seconds", 0.5, "--event-rate", event_rate),
                 *("--query-rate", 0, "--probe-rate", 0, "--concurrency", concurrency),
-                *("--query-threads", DRIVER_THREAD_COUNT, "--batch-ms", 20),
-                *("--connections", connection_count // DRIVER_THREAD_COUNT),
-                # A peer executes the queries of one connection in turn.
-                *("--pipeline-depth", max(1, min(8, concurrency // connection_count))),
+                *("--batch-ms", 20, *get_client_arguments(concurrency, connection_count)),
                 *("--timeout-ms", 30_000, "--max-staleness-ms", 0),
                 *(
                     "--sample-interval",

@@ -2,10 +2,13 @@
 
 import json
 import os
+import signal
 import subprocess
 import sys
 from pathlib import Path
 from xml.etree import ElementTree
+
+from harness.cluster import BINARY
 
 ROOT = Path(__file__).resolve().parents[2]
 SMALL_CLUSTER = ["--partitions", "2", "--storage-nodes", "3"]
@@ -47,6 +50,35 @@ def test_checks_all_templates_of_the_production_profile_over_bolt_after_a_sharde
     assert report["wrong_answers"] == 0
     assert len(report["checked_by_template"]) == 11
     assert min(report["checked_by_template"].values()) > 0
+
+
+def test_follower_checks_combined_requests_while_its_first_gateway_is_down(start_cluster, tmp_path):
+    cluster = start_cluster(partitions=2, replicas=1)
+    client = cluster.create_client()
+    client.put_schema(json.loads((ROOT / "bench/payments/schema.json").read_text()))
+    urls = ["--url", cluster.get_url(0), cluster.get_url(1)]
+
+    def start_driver(*arguments) -> subprocess.Popen:
+        command = [Path(BINARY).with_name("epochgraph-bench"), *arguments, "--state-dir", tmp_path]
+        return subprocess.Popen(list(map(str, command)), stdout=subprocess.PIPE, text=True)
+
+    def read_report(process: subprocess.Popen) -> dict:
+        return json.loads(process.communicate(timeout=120)[0].splitlines()[-1])
+
+    assert read_report(start_driver("load", *urls, "--scale", 0.001))["is_bulk_load"]
+    cluster.signal_nodes([cluster.get_nodes("gateway")[0]["id"]], signal.SIGKILL)
+    options = [*urls, "--timeout-ms", 5000, "--warmup-seconds", 0, "--connections", 2]
+    follower = start_driver(
+        *("follow", *options, "--scale", 0.001, "--seconds", 1, "--query-rate", 20),
+        *("--template", "all", "--sample-interval", 1),
+    )
+    read_report(
+        start_driver("run", *options, "--seconds", 3, "--query-rate", 0, "--event-rate", 500)
+    )
+    answer_count = read_report(follower)["answer_count"]
+    report = read_report(start_driver("check"))
+    assert answer_count > 0 and report["wrong_answers"] == 0
+    assert list(report["checked_by_template"].values()) == [answer_count] * 7
 
 
 def test_runs_background_work_beside_checkout_and_restores_the_backup(tmp_path):

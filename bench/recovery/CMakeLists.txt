@@ -1,0 +1,2 @@
+add_executable(recovery-bench main.cc)
+target_link_libraries(recovery-bench PRIVATE epochgraph_bench_payments epochgraph_storage)
