@@ -19,12 +19,14 @@ from history.index import (
     parse_time_ms,
 )
 from history.reference import ReferenceGraph, are_rows_equal, parse_node
+from history.schema_changes import check_schema_changes
 from history.timing import check_timing, select_within
-from history.workload import KAFKA_STREAMS, REGISTER, RETENTION_MS
+from history.workload import KAFKA_STREAMS, MAX_RUN_MS, REGISTER, RETENTION_MS
 
 RETRYABLE_CODES = {"UNAVAILABLE", "STALE_SNAPSHOT", "DEADLINE_EXCEEDED", "THROTTLED"}
 RETRYABLE_CODES |= {"SEQUENCE_GAP"}
 DEFECT_CODES = {"conflict": "SEQUENCE_CONFLICT", "invalid": "INVALID_EVENT"}
+DEFECT_CODES |= {"undeclared": "INVALID_QUERY"}
 DEFECT_CODES |= {"unauthenticated": "UNAUTHENTICATED", "forbidden": "FORBIDDEN"}
 # Epoch times are at least 1 ms apart, so they may run slightly ahead of the clocks.
 MAX_EPOCH_TIME_LEAD_MS = 100
@@ -56,7 +58,8 @@ def check_labels(history: History, report: Report) -> None:
 
 def check_rows(history: History, report: Report, shard: int = 0, shard_count: int = 1) -> None:
     """Replays the streams up to each reply's positions, and compares the rows of one shard."""
-    graph, applied, previous_time_ms = ReferenceGraph(), {}, 0
+    graph, applied = ReferenceGraph(), {}
+    previous_time_ms = history.convert_to_wall_ms(history.reads[0]["start"]) - MAX_RUN_MS
     # Among writes that first appear in the same observed epoch, any stream's last one may win.
     register_candidates = [[]]
     for index, read in enumerate(history.reads_by_epoch):
@@ -80,7 +83,12 @@ def check_rows(history: History, report: Report, shard: int = 0, shard_count: in
             if statement["template"] == "register":
                 if shard == 0 and report.check("stream_order", rows in register_candidates, read):
                     register_candidates = [rows]
-            elif index % shard_count == shard:
+            elif index % shard_count != shard:
+                continue
+            elif statement["template"] == "pings":
+                candidates = graph.list_possible_ping_rows(statement["params"]["probe"])
+                report.check("suppression", rows in candidates, statement, rows, candidates, read)
+            else:
                 expected = graph.compute_rows(statement, time_ms, positions.get("bulk", 0))
                 is_equal = are_rows_equal(rows, expected)
                 report.check("rows", is_equal, statement, rows, expected, read)
@@ -240,7 +248,7 @@ def check_errors(history: History, report: Report) -> None:
     epoch_times = PrefixMaximum(
         (read["reply"]["epoch"], parse_time_ms(read["reply"])) for read in history.reads
     )
-    for record in history.select("read", "ingest", "position", "schema"):
+    for record in history.select("read", "ingest", "position", "schema", "schema_read"):
         for error in list_errors(record):
             # The later statements of a Bolt transaction read the epoch of its first one.
             pinned_epochs = record.get("statement_epochs") or [None]
@@ -295,6 +303,7 @@ def check_history(records: list[dict], slack_ms: Optional[float] = None) -> Repo
     for check in (check_labels, check_ingestion, check_sessions, check_errors):
         check(history, report)
     check_rows_in_parallel(history, report)
+    check_schema_changes(history, report)
     check_tokens(history, report)
     check_quarantine(history, report)
     check_resource_limits(history, report)

@@ -7,9 +7,11 @@ import sys
 import time
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
+from typing import Optional
 
 from harness.client import format_events
-from history import workload
+from harness.events import upsert_node
+from history import schema_changes, workload
 from history.recorder import Connection, Recorder
 
 PIPELINE_DEPTH = 4
@@ -69,10 +71,10 @@ class RecordedClient:
     def run_producer(self) -> None:
         """Sends consecutive requests at once, in random order, and replays with new boundaries."""
         is_bulk = self.name == "bulk"
-        max_size = self.config["bulk_request_size"] if is_bulk else 12
         accepted_seq = 0
         with ThreadPoolExecutor(PIPELINE_DEPTH) as pool:
             while not self.recorder.is_stopped():
+                max_size = self.recorder.load_config()["bulk_request_size"] if is_bulk else 12
                 is_replay = self.generator.random() < 0.2
                 first = max(1, accepted_seq + 1 - is_replay * self.generator.randrange(40))
                 wait = "accepted" if self.name in ("bulk", "a") else "acknowledged"
@@ -107,23 +109,51 @@ class RecordedClient:
                     accepted_seq = max(accepted_seq, seq)
                 time.sleep(self.config["client_delay_s"])
 
-    def run_schema_growth(self) -> None:
-        """Uses each schema version on a random gateway as soon as it is acknowledged."""
+    def complete_step(self, fields: dict, send_request) -> Optional[int]:
+        """Retries until it returns the acknowledgement's epoch, or None at the end of the run."""
+        step = {"kind": "schema_step", "start": time.monotonic(), "epoch": None, **fields}
+        while not step["epoch"] and not self.recorder.is_stopped():
+            step["epoch"] = send_request()["reply"].get("epoch")
+        self.recorder.write_record(step)
+        return step["epoch"]
+
+    def run_schema_reader(self) -> None:
+        epochs = []
+        while not self.recorder.is_stopped():
+            options = {"timeout_ms": 500}
+            if epochs and self.generator.random() < 0.4:
+                options["at_epoch"] = self.generator.choice(epochs[-100:])
+            record, *request = build_read(schema_changes.STATEMENTS, options)
+            record.update(kind="schema_read", statements=None, defect="undeclared")
+            reply = self.choose_connection().send_request(record, *request)["reply"]
+            if "epoch" in reply and "at_epoch" not in options:
+                epochs.append(reply["epoch"])
+            time.sleep(2 * self.config["client_delay_s"])
+
+    def run_schema_changes(self) -> None:
+        """Uses each schema version on a random gateway as soon as it is acknowledged.
+
+        Each version adds a label, so a delayed request for an earlier version is refused.
+        """
+        steps = schema_changes.StepGenerator(self.generator)
         for version in itertools.count(1):
-            body = json.dumps(workload.build_schema(version))
-            label = f"Added{version}"
-            event = {"op": "upsert_node", "label": label, "id": 1, "props": {"rank": version}}
-            self.append_events([event])
-            for send_request in (
+            schema = workload.build_schema(version)
+            self.complete_step(
+                steps.change_schema(schema),
                 lambda: self.choose_connection().send_request(
-                    {"kind": "schema"}, "PUT", "/v1/schema", body
+                    {"kind": "schema"}, "PUT", "/v1/schema?allow_data_loss=true", json.dumps(schema)
                 ),
-                lambda: self.post_events(0, version, version, "acknowledged"),
-            ):
-                while (record := send_request())["status"] != 200:
-                    if self.recorder.is_stopped():
-                        return
-            options = {"min_epoch": record["reply"]["epoch"], "timeout_ms": 500}
+            )
+            label, first = f"Added{version}", len(self.events) + 1
+            events = [steps.generate_event() for _ in range(40)]
+            self.append_events([upsert_node((label, 1), rank=version), *events])
+            epoch = self.complete_step(
+                {"events": events},
+                lambda: self.post_events(0, first, len(self.events), "acknowledged"),
+            )
+            if not epoch:
+                return
+            options = {"min_epoch": epoch, "timeout_ms": 500}
             statement = {"template": "added_label", "params": {"value": version}}
             statement["query"] = f"MATCH (a:{label}) RETURN a.rank"
             request = build_read([statement], {**options, "include_positions": True})

@@ -104,7 +104,7 @@ def produce_messages(kafka: Kafka, recorder: Recorder, seed: int) -> None:
 def run_clients(arguments: argparse.Namespace, recorder: Recorder, kafka: Kafka):
     clients = [("run_producer", name) for name in [*workload.HTTP_STREAMS, "bulk"]]
     clients += [("run_reader", f"reader{index}") for index in range(arguments.readers)]
-    clients += [("run_schema_growth", "growth")]
+    clients += [("run_schema_changes", "growth"), ("run_schema_reader", "schema_reader")]
     directory = recorder.directory
     commands = [[sys.executable, "-m", "history.clients", directory, *item] for item in clients]
     if DRIVER_PYTHON.exists():

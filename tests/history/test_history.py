@@ -8,8 +8,9 @@ from pathlib import Path
 
 from harness.cluster import REPOSITORY
 from history import checker
-from history.index import History, Report
+from history.index import History, Report, list_results
 from history.recorder import load_history
+from history.schema_changes import check_schema_changes
 from history.timing import FRESHNESS_MS, check_deadlines, check_timing, is_unconditional
 
 LIGHT_LOAD = ["--readers", "2", "--bulk-request-size", "100", "--client-delay-ms", "50"]
@@ -144,6 +145,42 @@ def age_a_healthy_read(history: History) -> None:
     history.records[:] = [history.config, fault, read]
 
 
+def find_result(reads: list[dict], template: str) -> dict:
+    """Returns the last result of `template` that has a row, or else its last result."""
+    results = [
+        result
+        for read in reads
+        if "positions" in read["reply"]
+        for statement, result in zip(read["statements"], list_results(read))
+        if statement["template"] == template and "rows" in result
+    ]
+    return max(reversed(results), key=lambda result: bool(result["rows"]))
+
+
+def select_successes(history: History, kind: str) -> list[dict]:
+    return [record for record in history.select(kind) if record["status"] == 200]
+
+
+def add_to_a_sum_twice(history: History) -> None:
+    find_result(history.reads, "bulk_sum")["rows"][0][0] += 1
+
+
+def apply_a_suppressed_upsert(history: History) -> None:
+    result = find_result(history.reads, "pings")
+    result["rows"] = [[count + 1000 for count in result["rows"][0]]]
+
+
+def reuse_an_edge_in_a_path(history: History) -> None:
+    find_result(history.reads, "quantified_paths")["rows"].append(["a:0:0", 2])
+
+
+def show_the_state_before_a_schema_change(history: History) -> None:
+    reads = select_successes(history, "schema_read")
+    newest_read = max(reads, key=lambda read: read["reply"]["epoch"])
+    first_read = next(read for read in reads if '"retryable": true' not in json.dumps(read))
+    newest_read["reply"]["results"] = first_read["reply"]["results"]
+
+
 check_generous_deadlines = functools.partial(check_deadlines, slack_ms=20_000)
 FALSIFICATIONS = [
     (hide_one_half_of_an_edge, checker.check_rows, "rows"),
@@ -169,6 +206,10 @@ FALSIFICATIONS = [
     (quarantine_a_valid_message, checker.check_quarantine, "quarantine"),
     (report_a_cleared_quarantine, checker.check_quarantine, "quarantine_problem"),
     (overstate_the_skipped_count, checker.check_ingestion, "skipped_count"),
+    (add_to_a_sum_twice, checker.check_rows, "rows"),
+    (apply_a_suppressed_upsert, checker.check_rows, "suppression"),
+    (reuse_an_edge_in_a_path, checker.check_rows, "rows"),
+    (show_the_state_before_a_schema_change, check_schema_changes, "schema_change"),
     (exit_at_a_full_disk, checker.check_resource_limits, "survives_limit"),
     (omit_the_throttle_reason, checker.check_resource_limits, "throttle_reason"),
 ]
