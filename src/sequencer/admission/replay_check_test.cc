@@ -72,7 +72,7 @@ TEST(ReplayCheckTest, ReplayAfterDropsAndAdditionsOfANameHasOneEncoding) {
     for (const std::string& properties : {std::string(), fmt::format(R"("p":"{}")", type)}) {
       const Schema requested = *parse_schema_json(
           fmt::format(R"({{"nodes":{{"A":{{"id":"int","props":{{{}}}}}}}}})", properties));
-      catalog = get_or_throw(apply_schema(catalog, requested, /*allows_data_loss=*/true));
+      catalog = get_or_throw(apply_schema(catalog, requested, SchemaConsent::kDataLoss));
     }
     const int position = static_cast<int>(stream.get_position());
     stream.append_records(
