@@ -41,3 +41,5 @@ profile. A replica would have to read one node in slices, and send it in several
 
 Under a large schema, the first execution of a short text waits for a worker. A long sort of lists may start
 again on a worker.
+
+**Closed** by `max_row_bytes`: a row reads at most 16 MiB from one element. The test is `RowSize` in `tests/queries`.

@@ -34,3 +34,5 @@ beside an id of the right type, or if its own expression fails or exceeds the st
 
 **Test.** The cases from "after a label test, an alias accepts ids of several labels" on in `tests/queries/typing.cases`.
 `test_label_test_accepts_an_id_of_another_label` in `tests/known_bugs/test_narrowed_types.py` is the expected failure.
+
+**Closed** by [one rule](single-type-comparisons.md), which replaced this analysis.

@@ -30,3 +30,5 @@ servers, and fail at its end. That needs a new reply format and was not built. T
 `test_later_label_reveals_the_wrong_type_of_a_value_of_each_row` and those in `tests/known_bugs/test_narrowed_types.py`.
 
 **Test.** The last cases of `tests/queries/typing.cases`. **Cost.** One more pass over such a list, up to its first possible value, and a second evaluation of such an expression.
+
+**Closed** by [one rule](single-type-comparisons.md), which replaced this analysis.

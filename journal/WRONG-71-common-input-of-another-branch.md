@@ -16,3 +16,5 @@ it would refuse `NOT id IN [r IN $rows | r.excluded]` with account ids beside `s
 
 **Test.** The six cases from "a quantifier over another field does not share its type with a comprehension" on in `tests/queries/typing.cases`.
 `test_another_field_does_not_disable_the_check_of_a_branch` in `tests/known_bugs/test_narrowed_types.py` is the expected failure.
+
+**Closed** by [one rule](single-type-comparisons.md), which replaced this analysis.

@@ -19,3 +19,5 @@ that never has its type. Eight are of the form `date($day).year IN collect(n.id)
 
 **Test.** The three cases from "after a label test, an alias of a string id refuses a year" on in `tests/queries/typing.cases`.
 `test_alias_refuses_mistyped_ids_in_a_nested_expression` in `tests/known_bugs/test_narrowed_types.py` is the expected failure.
+
+**Closed** by [one rule](single-type-comparisons.md), which replaced this analysis.

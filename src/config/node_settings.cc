@@ -40,6 +40,7 @@ constexpr auto kOperatorSettingNames =
                                      "max_value_depth",
                                      "max_memory_bytes",
                                      "max_result_bytes",
+                                     "max_row_bytes",
                                      "max_expression_steps",
                                      "max_source_count",
                                      "max_quarantine_bytes",

@@ -18,6 +18,7 @@ struct QuerySettings {
   std::int64_t max_value_depth = kMaxValueDepth;
   std::int64_t max_memory_bytes = std::int64_t{1} << 30;
   std::int64_t max_result_bytes = std::int64_t{256} << 20;
+  std::int64_t max_row_bytes = std::int64_t{16} << 20;     // A row is copied in one step.
   std::int64_t max_reply_bytes = std::int64_t{224} << 20;  // Fits the largest node or edge.
   std::int64_t max_expression_steps = 1'000'000;
   std::int64_t max_event_loop_steps = 50'000;  // About 1 ms. One evaluation is not sliced.
@@ -54,6 +55,8 @@ struct QuerySettings {
     visitor.visit("max_memory_bytes", max_memory_bytes,
                   "Memory of one query on a gateway, and of one sub-request on a storage server");
     visitor.visit("max_result_bytes", max_result_bytes, "Memory of one query's result rows");
+    visitor.visit("max_row_bytes", max_row_bytes,
+                  "Stored strings that one row reads from one node or edge");
     visitor.visit("max_reply_bytes", max_reply_bytes, "Size of one sub-request or its reply");
     visitor.visit("max_expression_steps", max_expression_steps,
                   "List elements that one expression may visit for one row; all of that row's "

@@ -10,6 +10,7 @@ from harness.markers import skip_under_thread_sanitizer
 
 MAX_STRING_BYTES = 8 << 20
 TIMEOUT_MS = 60_000
+LARGE_ROWS = {"max_row_bytes": 224 << 20}
 NODE = ("Document", "d" * (1 << 20))
 # Together they exceed the size of a request.
 NODE_PROPS = {f"text{index}": str(index) * MAX_STRING_BYTES for index in range(9)}
@@ -57,7 +58,7 @@ def test_oversized_string_is_refused_and_nothing_is_stored(start_cluster) -> Non
 
 @skip_under_thread_sanitizer
 def test_largest_strings_are_readable_while_epochs_close(start_cluster) -> None:
-    client = start_cluster(partitions=1).create_client()
+    client = start_cluster(LARGE_ROWS, partitions=1).create_client()
     client.put_schema(SCHEMA)
     append_largest_values(client)
     assert_values_are_readable(client)
@@ -66,7 +67,7 @@ def test_largest_strings_are_readable_while_epochs_close(start_cluster) -> None:
 @skip_under_thread_sanitizer
 def test_largest_strings_survive_rebuild_backup_and_restore(start_cluster, tmp_path) -> None:
     source = start_cluster(
-        partitions=1, settings={"retention_ms": 1000, "catch_up_log_bytes": 1 << 20}
+        partitions=1, settings={**LARGE_ROWS, "retention_ms": 1000, "catch_up_log_bytes": 1 << 20}
     )
     client = source.create_client()
     client.put_schema(SCHEMA)
@@ -89,6 +90,6 @@ def test_largest_strings_survive_rebuild_backup_and_restore(start_cluster, tmp_p
     assert_values_are_readable(client)
     source.stop_nodes()
 
-    target = start_cluster(partitions=2, replicas=1)
+    target = start_cluster(LARGE_ROWS, partitions=2, replicas=1)
     run_command("restore", "--url", target.get_url(), "--from", tmp_path / "backup")
     assert_values_are_readable(target.create_client())

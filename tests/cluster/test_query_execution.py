@@ -15,7 +15,7 @@ SCHEMA = {"nodes": {"A": {"id": "int", "props": dict.fromkeys(PROPERTY_NAMES, "s
 
 @pytest.fixture(scope="module")
 def client(start_module_cluster: Callable[..., Cluster]) -> Client:
-    client = start_module_cluster().create_client()
+    client = start_module_cluster({"max_row_bytes": 64 << 20}).create_client()
     client.put_schema(SCHEMA)
     client.append_events(upsert_node(("A", node_id)) for node_id in range(100))
     return client

@@ -3,7 +3,6 @@
 import pytest
 
 from harness.client import Client
-from harness.events import upsert_node
 
 SCHEMA = {
     "nodes": {
@@ -30,10 +29,3 @@ def test_digits_below_a_millisecond_are_kept_or_refused(client: Client) -> None:
 def test_order_of_durations_agrees_with_their_equality(client: Client) -> None:
     query = "WITH duration('P1D') AS a, duration('PT24H') AS b RETURN (a <= b AND a >= b) = (a = b)"
     assert client.fetch_rows(query) == [[True]]
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="WRONG-47")
-def test_later_label_reveals_the_wrong_type_of_a_value_of_each_row(client: Client) -> None:
-    client.append_events([upsert_node(("Account", 1))])
-    query = "MATCH (a:Account) MATCH (n {id: $ids[a.id]}) MATCH (n:Account) RETURN count(*)"
-    assert client.post_query(query, {"ids": ["0", "1"]}).error_code == "EVALUATION_ERROR"

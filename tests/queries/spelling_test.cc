@@ -18,7 +18,8 @@ struct Spelling {
 constexpr std::string_view kParameters = R"({"type": "OWNS", "three": 3, "element": "n1-0-5"})";
 
 constexpr Spelling kSpellings[] = {
-    {kPatternNarrowing, 10, "MATCH (:Merchant {id: 0})-[r]-(c) WHERE type(r) = 'OWNS' RETURN c.id"},
+    {kPatternNarrowing, 10,
+     "MATCH (:Merchant {id: 0})-[r]-(c) WITH * WHERE type(r) = 'OWNS' RETURN c.id"},
     {kPatternNarrowing, 10, "MATCH (:Merchant {id: 0})-[r]-(c) WHERE $type = type(r) RETURN c.id"},
     {kPatternNarrowing, 10,
      "RETURN COUNT { MATCH (:Merchant {id: 0})-[r]-() WITH r WHERE r:LINKED OR NOT type(r) IN "
@@ -26,7 +27,7 @@ constexpr Spelling kSpellings[] = {
     {kPatternNarrowing, 20,
      "MATCH (:Merchant {id: 0})-[r*1..2]-() WHERE all(e IN r WHERE type(e) IN [$type]) RETURN "
      "count(*)"},
-    {kPatternNarrowing, 101, "MATCH (n) WHERE 'Merchant' IN labels(n) RETURN sum(n.id)"},
+    {kPatternNarrowing, 101, "MATCH (n) WITH n WHERE 'Merchant' IN labels(n) RETURN sum(n.id)"},
     {kLengthBound, 10,
      "MATCH p = (:Card {id: 'c1'})-[:LINKED*..200]->(c) WHERE length(p) <= 3 RETURN c.id"},
     {kLengthBound, 10,
@@ -53,7 +54,8 @@ constexpr Spelling kSpellings[] = {
      "MATCH (:Card {id: 'c5'})((a)-[r]-() WHERE type(r) <> 'OWNS'){3}(:Card {id: 'c9'}) RETURN a"},
     {kTwoEndedLoop, 300, "MATCH p = (:Card {id: 'c5'})-[*3]-(:Card {id: 'c9'}) RETURN p"},
     {kTwoEndedLoop, 300,
-     "MATCH p = (:Card {id: 'c5'})-[*..3]-(:Card {id: 'c9'}) WHERE none(n IN nodes(p) WHERE n.id = "
+     "MATCH p = (:Card {id: 'c5'})-[*..3]-(:Card {id: 'c9'}) WHERE none(n IN nodes(p) WHERE "
+     "toString(n.id) = "
      "'c8') RETURN length(p), count(*)"},
     {kTwoEndedLoop, 2,
      "MATCH p = (:Card {id: 'c5'})-[:LINKED*..200]-(:Card {id: 'absent'}) RETURN count(p)"},

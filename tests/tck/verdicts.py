@@ -42,8 +42,13 @@ FIRST_DETAILS = {
     "WithOrderBy4 [14]": "InvalidAggregation",
     "WithOrderBy4 [20]": "NoExpressionAlias",
 }
-# Compares an integer property with a string.
-TYPE_ERROR_SCENARIO = "Comparison1 [3]"
+# These compare stored values across types.
+TYPE_ERROR_MESSAGES = {
+    "Comparison1 [3]": "is always",
+    "Comparison2 [3]": "cannot be compared",
+    "MatchWhere5 [4]": "cannot be compared",
+    "WithWhere5 [4]": "cannot be compared",
+}
 # Builds of the time zone database differ before 1970, where offsets have seconds.
 HISTORIC_OFFSET_PATTERN = re.compile(r"[-+]\d\d:\d\d:\d\d\[")
 
@@ -86,7 +91,8 @@ def is_expected_error(scenario: Scenario, error: dict) -> bool:
 def classify_error(scenario: Scenario, error: dict) -> tuple[Verdict, str]:
     if is_expected_error(scenario, error):
         return Verdict.PASSED, error["message"]
-    if get_scenario_id(scenario) == TYPE_ERROR_SCENARIO and "is always" in error["message"]:
+    type_error_message = TYPE_ERROR_MESSAGES.get(get_scenario_id(scenario))
+    if type_error_message and type_error_message in error["message"]:
         return Verdict.DELIBERATE, error["message"]
     if error["code"] == "INVALID_QUERY" and re.search(
         r"\bunsupported\b(?! syntax)", error["message"]

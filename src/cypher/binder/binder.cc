@@ -49,25 +49,8 @@ Result<std::vector<Value>> resolve_parameters(const BoundQuery& query, const Val
 }
 
 BoundQuery QueryBinder::bind_statement(const QuerySyntax& syntax) {
-  {
-    QueryBinder first_pass(text_, schema_);
-    first_pass.is_first_pass_ = true;
-    try {
-      BoundQuery query = first_pass.run_pass(syntax);
-      if (!first_pass.has_ignored_narrowing_) return query;
-    } catch (const ErrorException&) {
-      // Otherwise the second pass decides whether the statement is valid.
-      if (!first_pass.has_ignored_narrowing_) throw;
-    }
-    unnarrowed_types_ = std::move(first_pass.unnarrowed_types_);
-  }
-  return run_pass(syntax);
-}
-
-BoundQuery QueryBinder::run_pass(const QuerySyntax& syntax) {
   query_.mode = syntax.mode;
   query_.query = bind_union(syntax, {}, query_.column_names);
-  add_narrowing_checks();
   return std::move(query_);
 }
 
@@ -108,7 +91,6 @@ UnionQuery QueryBinder::bind_union(const QuerySyntax& syntax, const Scope& impor
 SingleQuery QueryBinder::bind_branch(const BranchSyntax& syntax, const Scope& importable,
                                      std::vector<Column>& columns) {
   SingleQuery branch;
-  guard_tracker_.begin_part();
   scope_ = outer_scope_;
   import_variables(syntax, importable);
   count_scope_entries(syntax.offset);
@@ -124,7 +106,6 @@ SingleQuery QueryBinder::bind_branch(const BranchSyntax& syntax, const Scope& im
       branch.clauses.emplace_back(bind_unwind(std::get<UnwindSyntax>(clause)));
     }
   }
-  guard_tracker_.end_part();
   return branch;
 }
 
@@ -135,7 +116,6 @@ UnwindClause QueryBinder::bind_unwind(const UnwindSyntax& syntax) {
   const VariableId variable =
       declare_variable(syntax.variable, std::move(type), syntax.list.offset);
   notes_.back().may_derive_from_parameter = may_derive_from_parameter(list);
-  note_constants(variable, list, true);
   return {std::move(list), variable};
 }
 
@@ -216,7 +196,6 @@ VariableId QueryBinder::add_variable(std::string_view name, StaticType type, std
   const VariableId variable = get_next_variable();
   query_.variables.push_back({std::string(name), std::move(type)});
   notes_.emplace_back().subquery_depth = subquery_depth_;
-  notes_.back().part_index = guard_tracker_.get_part_index();
   return variable;
 }
 
@@ -241,10 +220,10 @@ const StaticType& QueryBinder::get_variable_type(VariableId variable) const {
 }
 
 void QueryBinder::narrow_variable(VariableId variable, StaticType type) {
-  if (is_first_pass_) {
-    has_ignored_narrowing_ = true;
+  const StaticType& previous = get_variable_type(variable);
+  if (type.written_labels == previous.written_labels &&
+      type.written_edge_types == previous.written_edge_types)
     return;
-  }
   narrowing_records_.push_back(
       {variable, std::exchange(notes_[variable.value].narrowed_type, std::move(type))});
 }

@@ -2,10 +2,6 @@
 // the values that it indexes.
 #pragma once
 
-#include <absl/functional/function_ref.h>
-
-#include <optional>
-#include <span>
 #include <string_view>
 #include <vector>
 
@@ -26,21 +22,5 @@ Status check_query_syntax(std::string_view query_text, const SyntaxLimits& limit
 // `parameters` is a map, or null for none. Returns one value per query.parameter_names. Fails with
 // kEvaluationError if one is missing or fails its ParameterCheck.
 Result<std::vector<Value>> resolve_parameters(const BoundQuery& query, const Value& parameters);
-
-// The value of BoundQuery::compared_expressions[index], or null if its evaluation fails. With
-// `is_step_limited`, it may take only a number of steps that is linear in the parameters' size.
-using ComparedValueReader =
-    absl::FunctionRef<const Value*(std::size_t index, bool is_step_limited)>;
-
-// Fails if values other than null pass the guards of `check`, but none has a comparable type.
-// Expensive guards are evaluated only if no value at all has such a type. Passes if the
-// evaluation of a guard fails; with `check.is_derived`, the guards are then ignored.
-Status check_alternatives(const AlternativesCheck& check, std::span<const Value> parameters,
-                          ComparedValueReader read_value);
-
-// Makes `value` the argument of kCheckComparableFunction. `types` gives the bits of
-// ComparableTypes.
-void wrap_in_check(Expression& value, Expression types, std::string_view description,
-                   const Value& member_types = {});
 
 }  // namespace epochgraph

@@ -264,16 +264,24 @@ TEST(BinderTest, RefusesDerivedValueComparedWithAnotherType) {
   }
 }
 
+TEST(BinderTest, RefusesComparisonsOfStoredValuesWithSeveralTypes) {
+  for (const std::string_view rest : {
+           "WHERE coalesce(r.amount, 'none') = 'none'",
+           "WHERE 'NL' IN [a.id, a.country] AND reverse([a.id, a.country])[0] = 'NL'",
+           "WHERE reduce(text = 0, s IN nodes(p) | text + s.country) = '0NL'",
+           "MATCH (n) WHERE n.id = 1 OR n.id STARTS WITH 'c' OR n.id = a.id",
+       }) {
+    expect_errors(ErrorCode::kInvalidQuery,
+                  {{fmt::format("{}{} RETURN 1", kTransfers, rest), "cannot be compared"}});
+  }
+}
+
 TEST(BinderTest, AcceptsComparisonsThatCanMatch) {
   for (const std::string_view rest : {
            "WHERE r.amount = 1.5 OR r.amount / 2.0 = 1 OR a.id + 1 = 1.5",
            "WHERE a.country = null OR r.amount IN [] OR r.amount IN [null, 1]",
            "WHERE 1 = '1' OR [1] < 'a'",
-           "WHERE coalesce(r.amount, 'none') = 'none'",
            "WHERE any(key IN keys(a) WHERE a[key] = 'NL')",
-           "WHERE 'NL' IN [a.id, a.country] AND reverse([a.id, a.country])[0] = 'NL'",
-           "WHERE reduce(text = 0, s IN nodes(p) | text + s.country) = '0NL'",
-           "MATCH (n) WHERE n.id = 1 OR n.id STARTS WITH 'c' OR n.id = a.id",
            "WITH {amount: r.amount, tag: 1} AS row WHERE row.tag = 'a' OR row.absent = 1",
        }) {
     const Result<BoundQuery> query =

@@ -47,6 +47,9 @@ struct StaticType {
   bool defers_errors = false;
   // The value, or each list element, is an `id` property.
   bool is_id = false;
+  // The value, or each list element, is read with a stored key, as in `k IN keys(n) | n[k]`. It
+  // ranges over properties of different types by intent.
+  bool has_stored_key = false;
   // The value is a map of a node's or an edge's properties, perhaps with written entries.
   bool is_property_map = false;
   // The stored data that the value derives from, such as `the property "at"`. Empty if it depends
@@ -102,7 +105,6 @@ struct Expression {
   std::uint32_t parameter_index = 0;  // Indexes BoundQuery::parameter_names.
   VariableId variable;
   VariableId accumulator;
-  std::uint32_t operand_id = 0;  // Unless 0, identifies an operand of a comparison.
   std::string name;
   std::vector<std::string> keys;
   std::vector<LabelId> labels;         // Sorted.
@@ -285,40 +287,6 @@ struct ParameterCheck {
   Value member_types;       // See check_comparable_members.
 };
 
-// A literal, a parameter or an expression of those, or parts of one. Or a value of `types`.
-struct ComparedConstant {
-  Value literal;
-  std::optional<std::uint32_t> parameter_index;
-  std::shared_ptr<const Expression> expression;
-  std::size_t expression_index = 0;  // In a check, indexes BoundQuery::compared_expressions.
-  // If set, `expression` with null in place of each value that a guard excludes.
-  std::shared_ptr<const Expression> guarded_expression;
-  std::size_t guarded_index = 0;  // As `expression_index`.
-  bool repeats_constant = false;  // `expression` evaluates a constant once for each unwound value.
-  // If set, a check ignores the values while this expression of the parameters is null.
-  std::shared_ptr<const Expression> guard;
-  std::size_t guard_index = 0;  // As `expression_index`.
-  std::optional<TypeSet> types;
-  TypeSet shared_types;    // Comparable too, since another query part compares these values.
-  std::uint64_t hash = 0;  // Unless 0, identifies the values of a guarded `expression`.
-  // Each step takes the field with that key, or without one every element of a list.
-  std::vector<std::optional<std::string>> path;
-};
-
-// A stored value is compared with each of `alternatives`, and must be able to match one.
-struct AlternativesCheck {
-  std::vector<ComparedConstant> alternatives;
-  ComparableTypes types;
-  std::string description;  // Of the stored value.
-  // Stored data may keep all rows from the comparison; see query/optimizer/deferred_checks.h.
-  bool is_deferrable = false;
-  bool is_derived = false;         // Of a derived comparison; see check_alternatives.
-  bool is_in_second_plan = false;  // It can no longer be deferred.
-  VariableId variable;             // The variable from which the stored value is read.
-  // By Expression::operand_id of each compared operand: whether it is the list of an IN.
-  std::map<std::uint32_t, bool> operands;
-};
-
 enum class QueryMode : std::uint8_t { kExecute, kExplain, kProfile };
 
 // A temporal constructor returns the current time for a map that has only this key.
@@ -338,8 +306,6 @@ struct BoundQuery {
   std::vector<VariableInfo> variables;
   std::vector<std::string> parameter_names;
   std::vector<ParameterCheck> parameter_checks;
-  std::vector<AlternativesCheck> alternatives_checks;
-  std::vector<std::shared_ptr<const Expression>> compared_expressions;  // Of those checks.
   ClockUsage clock_usage = ClockUsage::kNone;
 };
 

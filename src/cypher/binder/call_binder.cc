@@ -65,7 +65,6 @@ void QueryBinder::bind_call_clause(const CallSyntax& syntax, std::vector<Clause>
         std::ranges::any_of(subquery.query.branches, [&](const SingleQuery& branch) {
           return notes_[branch.result_variables[index].value].may_derive_from_parameter;
         });
-    note_column_constants(unpack.assignments.back().variable, subquery.query, index);
   }
 
   for (SingleQuery& branch : subquery.query.branches) pack_columns(branch, offset);

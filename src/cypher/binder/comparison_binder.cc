@@ -1,10 +1,9 @@
 // Comparisons. One whose operand derives from stored data must be able to match, so that a type
-// error never reads as an empty result. Each is checked as early as its types are known: here, when
-// the parameters arrive, or per row.
+// error never reads as an empty result. That operand must have one type. Each is checked as early
+// as its types are known: here, when the parameters arrive, or per row.
 #include <algorithm>
 #include <bit>
 
-#include "cypher/binder/binder.h"
 #include "cypher/binder/query_binder.h"
 #include "cypher/binder/static_typing.h"
 #include "cypher/functions/function_tables.h"
@@ -62,7 +61,7 @@ ComparableTypes make_comparable_types(StaticType stored) {
   return comparable;
 }
 
-// A stored operand of several known types is exempt, since labels may declare a name differently.
+// A stored operand of known types is exempt: find_mismatch and require_single_type have checked it.
 bool may_fail_check(StaticType other, const ComparableTypes& comparable) {
   for (const TypeSet types : comparable.types_by_depth) {
     const bool is_exempt = !other.source.empty() && other.types != kAnyType;
@@ -126,34 +125,20 @@ bool is_duration_with_months(const Expression& expression) {
   return expression.literal.is_duration() && expression.literal.get_duration().months != 0;
 }
 
-// If `stored` is subject[key], makes `other` check itself against the types of the key's value. A
-// check of both values would not do, since labels may declare the key with different types.
-void add_keyed_check(const Expression& stored, Expression& other, const Schema& schema) {
-  if (stored.function == nullptr || stored.function->name != kSubscriptFunction ||
-      !is_graph_element(stored.operands[0].type.types)) {
-    return;
+// The types of a stored value in `type`, at any depth, that no single value is comparable with.
+std::optional<TypeSet> find_incomparable_types(const StaticType& type) {
+  if (type.source.empty() || type.has_stored_key || type.types == kAnyType) return std::nullopt;
+  constexpr auto kPropertyTypes = std::to_array<TypeSet>({kNumberType, kString, kBool, kDateTime});
+  const auto is_possible = [&](TypeSet types) { return type.types.intersects(types); };
+  if (std::ranges::count_if(kPropertyTypes, is_possible) > 1) return type.types;
+  if (!type.members) return find_incomparable_types(get_element_type(type));
+  for (const auto& [key, member] : *type.members) {
+    if (const std::optional<TypeSet> types = find_incomparable_types(member)) return types;
   }
-  const Expression& key = stored.operands[1];
-  const ExpressionKind key_kind =
-      (key.kind == ExpressionKind::kProperty ? key.operands[0] : key).kind;
-  if (key_kind > ExpressionKind::kVariable || !key.type.source.empty() ||
-      !other.type.source.empty())
-    return;
-  std::vector<MapEntry> entries;
-  for (const auto& [name, types] : list_key_types(stored.operands[0].type, schema))
-    entries.push_back({name, encode_types(make_comparable_types({.types = types}))});
-  Expression declared_types = make_call_expression(
-      kSubscriptFunction,
-      make_operands(make_literal_expression(Value::make_map(std::move(entries))), key));
-  wrap_in_check(other,
-                make_call_expression("coalesce", make_operands(std::move(declared_types),
-                                                               make_literal_expression(encode_types(
-                                                                   make_comparable_types({}))))),
-                "the property that the key names");
+  return std::nullopt;
 }
 
-}  // namespace
-
+// Makes `value` the argument of kCheckComparableFunction.
 void wrap_in_check(Expression& value, Expression types, std::string_view description,
                    const Value& member_types) {
   StaticType type = value.type;
@@ -162,6 +147,18 @@ void wrap_in_check(Expression& value, Expression types, std::string_view descrip
   if (!member_types.is_null()) arguments.push_back(make_literal_expression(member_types));
   value = make_call_expression(kCheckComparableFunction, std::move(arguments));
   value.type = std::move(type);
+}
+
+}  // namespace
+
+void QueryBinder::require_single_type(const StaticType& stored, const std::string& description,
+                                      std::uint32_t offset) const {
+  if (const std::optional<TypeSet> types = find_incomparable_types(stored)) {
+    fail_at(offset, fmt::format("type error: {} can be {}, so it cannot be compared; name the "
+                                "label or type in the pattern that introduces the variable, write "
+                                "one UNION part for each, or compare its toString()",
+                                description, types->format_names()));
+  }
 }
 
 Expression QueryBinder::make_binary(BinaryOperator binary_operator, Expression left,
@@ -175,11 +172,7 @@ Expression QueryBinder::make_binary(BinaryOperator binary_operator, Expression l
   }
   const bool is_comparison =
       binary_operator < BinaryOperator::kAdd || binary_operator > BinaryOperator::kXor;
-  if (is_comparison) {
-    left.operand_id = ++operand_count_;
-    right.operand_id = ++operand_count_;
-  }
-  if (is_comparison && !check_narrowed_comparison(binary_operator, left, right, offset)) {
+  if (is_comparison && !check_comparison(binary_operator, left, right, offset)) {
     return make_call_expression(
         kComparisonChainFunction,
         make_operands(std::move(left), make_chain_operator(binary_operator, true),
@@ -219,6 +212,7 @@ Expression QueryBinder::bind_comparison_chain(const ExpressionSyntax& syntax) {
 
 void QueryBinder::check_simple_case(Expression& expression, std::uint32_t offset) {
   std::vector<Expression>& operands = expression.operands;
+  require_single_type(operands[0].type, describe_stored_value(operands[0]), offset);
   bool is_checked = true;
   StaticType tested_type = make_empty_type();
   for (std::size_t index = 1; index + 1 < operands.size(); index += 2) {
@@ -229,6 +223,7 @@ void QueryBinder::check_simple_case(Expression& expression, std::uint32_t offset
                          offset);
   }
   if (!is_checked || !tested_type.source.empty()) {
+    require_single_type(tested_type, "the value after WHEN", offset);
     check_compared_value(tested_type, "the value after WHEN", operands[0], offset);
   }
   // As for `=`: only the values of both operands together can show a type error.
@@ -256,10 +251,13 @@ bool QueryBinder::check_comparison(BinaryOperator comparison, Expression& left, 
     const bool is_in = comparison == BinaryOperator::kIn;
     StaticType stored = is_in && &operand == &right ? get_element_type(operand.type) : operand.type;
     if (stored.source.empty()) continue;
+    const std::string description = describe_stored_value(operand);
+    // The members of a list keep their types beside a parameter, unlike their union.
+    require_single_type(operand.type, description, offset);
+    require_single_type(stored, description, offset);
     (stored.types == kAnyType ? has_unknown_type : has_known_type) = true;
     if (stored.types == kAnyType) continue;
     has_unknown_member |= needs_member_values(stored);
-    const std::string description = describe_stored_value(operand);
     stored.is_id &= !is_ordering_comparison(comparison);
     if (is_string_comparison(comparison)) {
       if (is_mismatch(stored.types, kString)) {
@@ -271,7 +269,6 @@ bool QueryBinder::check_comparison(BinaryOperator comparison, Expression& left, 
     }
     if (!is_in || &operand == &right) {
       check_compared_value(stored, description, other, offset, is_ordering_comparison(comparison));
-      if (!is_in) add_keyed_check(operand, other, schema_);
     } else if (other.kind == ExpressionKind::kList) {
       for (Expression& element : other.operands)
         check_compared_value(stored, description, element, offset);

@@ -234,9 +234,7 @@ Expression QueryBinder::bind_unary(const ExpressionSyntax& syntax) {
                        .unary_operator = syntax.unary_operator};
   const ExpressionSyntax& operand = syntax.operands[0];
   if (syntax.unary_operator == UnaryOperator::kNot) {
-    const std::size_t first_comparison = narrowed_comparisons_.size();
     operation.operands.push_back(bind_condition(operand));
-    exempt_narrowed_comparisons(first_comparison);
   } else if (syntax.unary_operator == UnaryOperator::kIsNull ||
              syntax.unary_operator == UnaryOperator::kIsNotNull) {
     operation.operands.push_back(bind_expression(operand));
@@ -251,11 +249,8 @@ Expression QueryBinder::bind_binary(const ExpressionSyntax& syntax) {
   const auto bind_operand = syntax.operators[0] == BinaryOperator::kXor
                                 ? &QueryBinder::bind_condition
                                 : &QueryBinder::bind_expression;
-  const std::size_t first_comparison = narrowed_comparisons_.size();
   Expression left = (this->*bind_operand)(syntax.operands[0]);
   Expression right = (this->*bind_operand)(syntax.operands[1]);
-  // XOR and `= false` negate a comparison in an operand.
-  exempt_narrowed_comparisons(first_comparison);
   return make_binary(syntax.operators[0], std::move(left), std::move(right), syntax.offset);
 }
 
@@ -263,22 +258,8 @@ Expression QueryBinder::bind_connective(const ExpressionSyntax& syntax) {
   Expression operation{
       .kind = syntax.kind == SyntaxKind::kAnd ? ExpressionKind::kAnd : ExpressionKind::kOr,
       .type = {.types = kBool}};
-  const std::size_t first_comparison = narrowed_comparisons_.size();
   for (const ExpressionSyntax& operand : syntax.operands) {
     operation.operands.push_back(bind_condition(operand));
-  }
-  const bool is_unmerged_disjunction =
-      syntax.kind != SyntaxKind::kAnd && !merge_narrowed_comparisons(first_comparison, operation);
-  if (first_comparison < narrowed_comparisons_.size()) {
-    std::vector<EvaluableExpression> guards;
-    for (const Expression& operand : operation.operands) {
-      guard_tracker_.append_guard(operand, syntax.kind != SyntaxKind::kAnd, guards);
-    }
-    guard_narrowed_comparisons(first_comparison, guards);
-    // A second operand that is no guard may match instead.
-    if (is_unmerged_disjunction && guards.size() + 1 < operation.operands.size()) {
-      exempt_narrowed_comparisons(first_comparison);
-    }
   }
   return operation;
 }
@@ -288,33 +269,18 @@ Expression QueryBinder::bind_case(const ExpressionSyntax& syntax) {
   Expression expression{.kind = has_subject ? ExpressionKind::kSimpleCase : ExpressionKind::kCase,
                         .type = make_empty_type()};
   std::vector<Expression>& operands = expression.operands;
-  std::vector<EvaluableExpression> default_guards;  // No earlier WHEN applies.
-  bool has_unknown_condition = false;
-  const auto bind_result = [&](std::span<const EvaluableExpression> guards) {
-    const std::size_t first_comparison = narrowed_comparisons_.size();
+  const auto bind_result = [&] {
     operands.push_back(bind_expression(syntax.operands[operands.size()]));
-    guard_narrowed_comparisons(first_comparison, guards);
-    if (has_unknown_condition) exempt_narrowed_comparisons(first_comparison);
     expression.type = unite_types(expression.type, operands.back().type);
   };
   if (has_subject) operands.push_back(bind_expression(syntax.operands[0]));
   while (operands.size() + 1 < syntax.operands.size()) {
     const ExpressionSyntax& test = syntax.operands[operands.size()];
-    const std::size_t first_comparison = narrowed_comparisons_.size();
     operands.push_back(has_subject ? bind_expression(test) : bind_condition(test));
-    exempt_narrowed_comparisons(first_comparison);
-    std::vector<EvaluableExpression> guards = default_guards;
-    if (const auto condition = guard_tracker_.make_case_condition(
-            has_subject ? operands.data() : nullptr, operands.back())) {
-      guard_tracker_.append_guard(*condition, false, guards);
-      guard_tracker_.append_guard(*condition, true, default_guards);
-    } else {
-      has_unknown_condition = true;
-    }
-    bind_result(guards);
+    bind_result();
   }
-  bind_result(default_guards);
-  if (has_subject) check_narrowed_case(expression, syntax.offset);
+  bind_result();
+  if (has_subject) check_simple_case(expression, syntax.offset);
   return expression;
 }
 
@@ -439,12 +405,9 @@ Expression QueryBinder::bind_iteration(const ExpressionSyntax& syntax) {
     shadowed_entries.emplace_back(name, scope_.extract(name));
     return declare_variable(name, std::move(type), syntax.offset);
   };
-  const std::size_t first_comparison = narrowed_comparisons_.size();
   const bool saved_allows_aggregate = std::exchange(allows_aggregate_, false);
   iteration.variable = declare_local(syntax.name, get_element_type(operands[0].type));
   notes_.back().may_derive_from_parameter = may_derive_from_parameter(operands[0]);
-  notes_.back().constants = list_noted_constants(operands[0], true);
-  notes_.back().origins = list_origins(operands[0]);
   if (syntax.kind == SyntaxKind::kReduce) {
     iteration.kind = ExpressionKind::kReduce;
     iteration.accumulator = declare_local(syntax.names[0], {});
@@ -462,11 +425,6 @@ Expression QueryBinder::bind_iteration(const ExpressionSyntax& syntax) {
     operands.push_back(bind_condition(syntax.operands[1]));
     operands.push_back(bind_expression(syntax.operands[2]));
     iteration.type = make_list_type(operands[2].type);
-  }
-  // Only any() of a single comparison is equivalent to IN. No guard can read the loop variable.
-  if (syntax.kind != SyntaxKind::kQuantifier || syntax.quantifier != Quantifier::kAny ||
-      operands[1].kind != ExpressionKind::kBinary) {
-    exempt_narrowed_comparisons(first_comparison);
   }
   allows_aggregate_ = saved_allows_aggregate;
   for (; !shadowed_entries.empty(); shadowed_entries.pop_back()) {

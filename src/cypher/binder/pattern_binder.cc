@@ -5,22 +5,9 @@
 #include "cypher/binder/label_inference.h"
 #include "cypher/binder/query_binder.h"
 #include "cypher/binder/static_typing.h"
-#include "cypher/value/unicode.h"
 
 namespace epochgraph {
 namespace {
-
-template <typename Id>
-void intersect_ids(std::vector<Id>& ids, const std::optional<std::vector<Id>>& allowed_ids) {
-  if (!allowed_ids) return;
-  std::erase_if(ids, [&](Id id) { return !std::ranges::binary_search(*allowed_ids, id); });
-}
-
-template <typename Id>
-void narrow_ids(std::optional<std::vector<Id>>& ids, std::vector<Id> allowed_ids) {
-  intersect_ids(allowed_ids, ids);
-  ids = std::move(allowed_ids);
-}
 
 std::string describe_conflict(std::string_view name, std::string_view role, TypeSet types) {
   return fmt::format("the variable {} is used as {}, but is already declared as {}",
@@ -32,40 +19,10 @@ void flatten_conjunction(Expression condition, std::vector<Expression>& conjunct
   for (Expression& operand : condition.operands) flatten_conjunction(std::move(operand), conjuncts);
 }
 
-struct LabelTest {
-  const ExpressionSyntax* subject = nullptr;
-  ExpressionSyntax labels;
-};
-
-// Matches `x:Name`, and for a declared name `'Name' IN labels(x)` and `type(x) = 'Name'`.
-std::optional<LabelTest> match_label_test(const ExpressionSyntax& condition, const Schema& schema) {
-  const std::vector<ExpressionSyntax>& operands = condition.operands;
-  if (condition.kind == SyntaxKind::kLabelTest) return LabelTest{operands.data(), operands[1]};
-  if (condition.kind != SyntaxKind::kBinary) return std::nullopt;
-  const bool is_in = condition.operators[0] == BinaryOperator::kIn;
-  if (!is_in && condition.operators[0] != BinaryOperator::kEqual) return std::nullopt;
-  for (const std::size_t name_index : {0, is_in ? 0 : 1}) {
-    const ExpressionSyntax& name = operands[name_index];
-    const ExpressionSyntax& call = operands[1 - name_index];
-    if (name.kind == SyntaxKind::kLiteral && name.literal.is_string() &&
-        call.kind == SyntaxKind::kFunction && call.operands.size() == 1 &&
-        are_equal_ignoring_case(call.name, is_in ? "labels" : "type") &&
-        (is_in ? schema.find_label(name.literal.get_string()).has_value()
-               : schema.find_edge_type(name.literal.get_string()).has_value())) {
-      return LabelTest{call.operands.data(),
-                       {.kind = SyntaxKind::kVariable,
-                        .offset = name.offset,
-                        .name = std::string(name.literal.get_string())}};
-    }
-  }
-  return std::nullopt;
-}
-
 }  // namespace
 
 MatchClause QueryBinder::bind_match(const MatchSyntax& syntax) {
   MatchClause match{.is_optional = syntax.is_optional};
-  if (match.is_optional) guard_tracker_.begin_part();
   const VariableId first_variable = get_next_variable();
   std::vector<std::string_view> edge_names;
   const auto add_edge_name = [&](const EdgeSyntax& edge) {
@@ -85,6 +42,8 @@ MatchClause QueryBinder::bind_match(const MatchSyntax& syntax) {
     }
     match.paths.push_back(declare_path(path, first_variable, match));
   }
+  for (const PathSyntax& path : syntax.paths) move_label_tests(path, match);
+  if (syntax.predicate) move_label_tests(*syntax.predicate, match);
   narrow_patterns(match.paths, schema_);
   record_inferred_types(match);
   const std::size_t first_record = narrowing_records_.size();
@@ -101,11 +60,9 @@ MatchClause QueryBinder::bind_match(const MatchSyntax& syntax) {
   if (syntax.predicate) append_conjuncts(*syntax.predicate, match.predicates);
   if (match.is_optional) {
     revert_narrowing(first_record, first_variable);
-    guard_tracker_.add_part_guards(match.predicates);
-    guard_tracker_.end_part();
   } else {
-    check_filtering_clause(first_record, match.predicates, syntax.predicate,
-                           syntax.paths[0].offset);
+    check_filtered_properties(first_record, match.predicates, syntax.predicate,
+                              syntax.paths[0].offset);
   }
   return match;
 }
@@ -254,34 +211,6 @@ void QueryBinder::record_inferred_types(const MatchClause& match) {
   }
 }
 
-// The VariableInfo keeps its type, since it also describes the rows of the earlier clauses.
-void QueryBinder::narrow_bound_variables(const MatchSyntax& syntax, const MatchClause& match) {
-  for (std::size_t path_index = 0; path_index < match.paths.size(); ++path_index) {
-    const PathSyntax& path_syntax = syntax.paths[path_index];
-    const PathPattern& path = match.paths[path_index];
-    for (std::size_t index = 0; index < path.nodes.size(); ++index) {
-      const NodePattern& node = path.nodes[index];
-      if (!node.is_bound || get_variable_type(node.variable).types != ValueType::kNode) continue;
-      StaticType type = get_variable_type(node.variable);
-      narrow_ids(type.labels, node.labels);
-      if (const auto& labels = path_syntax.nodes[index].labels) {
-        narrow_ids(type.written_labels, resolve_labels(labels));
-      }
-      narrow_variable(node.variable, std::move(type));
-    }
-    for (std::size_t index = 0; index < path.edges.size(); ++index) {
-      const EdgePattern& edge = path.edges[index];
-      if (!edge.is_bound || get_variable_type(edge.variable).types != ValueType::kEdge) continue;
-      StaticType type = get_variable_type(edge.variable);
-      narrow_ids(type.edge_types, edge.edge_types);
-      if (const auto& labels = path_syntax.edges[index].element.labels) {
-        narrow_ids(type.written_edge_types, resolve_edge_types(labels));
-      }
-      narrow_variable(edge.variable, std::move(type));
-    }
-  }
-}
-
 void QueryBinder::bind_element_predicates(const ElementSyntax& syntax, VariableId variable,
                                           std::vector<Expression>& predicates) {
   if (syntax.properties) {
@@ -322,32 +251,8 @@ void QueryBinder::bind_length_predicates(const ElementSyntax& syntax, EdgePatter
       add_variable("", query_.variables[length.edge_variable.value].type, syntax.offset);
 }
 
-void QueryBinder::narrow_by_label_tests(const ExpressionSyntax& condition, bool is_strict) {
-  if (condition.kind == SyntaxKind::kAnd) {
-    for (const ExpressionSyntax& operand : condition.operands)
-      narrow_by_label_tests(operand, is_strict);
-  }
-  if (!is_strict && condition.kind != SyntaxKind::kLabelTest) return;
-  const std::optional<LabelTest> test = match_label_test(condition, schema_);
-  if (!test || test->subject->kind != SyntaxKind::kVariable) return;
-  const auto entry = scope_.find(test->subject->name);
-  if (entry == scope_.end()) return;
-  StaticType type = get_variable_type(entry->second);
-  if (type.types == ValueType::kNode) {
-    const std::vector<LabelId> labels = resolve_labels(test->labels);
-    narrow_ids(type.labels, labels);
-    if (is_strict) narrow_ids(type.written_labels, labels);
-  } else if (type.types == ValueType::kEdge) {
-    const std::vector<EdgeTypeId> edge_types = resolve_edge_types(test->labels);
-    narrow_ids(type.edge_types, edge_types);
-    if (is_strict) narrow_ids(type.written_edge_types, edge_types);
-  }
-  narrow_variable(entry->second, std::move(type));
-}
-
 void QueryBinder::append_conjuncts(const ExpressionSyntax& syntax,
                                    std::vector<Expression>& conjuncts) {
-  narrow_by_label_tests(syntax, false);
   flatten_conjunction(bind_condition(syntax), conjuncts);
 }
 

@@ -120,7 +120,6 @@ VariableId QueryBinder::bind_item(const ItemSyntax& item, ProjectClause& project
   const VariableId variable = add_variable(item.name, expression.type, item.expression.offset);
   notes_.back().may_derive_from_parameter = may_derive_from_parameter(expression);
   notes_.back().is_volatile = volatile_call_count_ != previous_volatile_count;
-  note_constants(variable, expression, false);
   if (expression.kind == ExpressionKind::kParameter) {
     notes_.back().parameter_index = expression.parameter_index;
   }
@@ -156,11 +155,6 @@ void QueryBinder::bind_aggregated_items(const ProjectionSyntax& syntax,
   }
   references_.insert(references_.end(), state.argument_references.begin(),
                      state.argument_references.end());
-  if (state.aggregation.keys.empty()) {
-    // It returns a row even if an earlier guard is false.
-    guard_tracker_.end_part();
-    guard_tracker_.begin_part();
-  }
   clauses.emplace_back(std::move(state.aggregation));
   append_project(std::move(project), clauses);
 }
@@ -207,7 +201,6 @@ Expression QueryBinder::bind_aggregate(const ExpressionSyntax& syntax, Aggregate
   const VariableId variable = call.variable = add_variable("", std::move(type), syntax.offset);
   notes_.back().may_derive_from_parameter =
       !call.arguments.empty() && may_derive_from_parameter(call.arguments[0]);
-  note_aggregated_constants(call);
   state.aggregation.aggregates.push_back(std::move(call));
   add_substitution(state, syntax, variable, first_reference);
   state.argument_references.insert(
@@ -249,10 +242,9 @@ void QueryBinder::bind_modifiers(const ProjectionSyntax& syntax,
     if (std::optional<Expression> column = find_column(*syntax.predicate, false)) {
       filter.predicates.push_back(*std::move(column));
     } else {
-      const std::size_t first_record = narrowing_records_.size();
       append_conjuncts(*syntax.predicate, filter.predicates);
-      check_filtering_clause(first_record, filter.predicates, syntax.predicate,
-                             syntax.predicate->offset);
+      check_filtered_properties(narrowing_records_.size(), filter.predicates, syntax.predicate,
+                                syntax.predicate->offset);
     }
     clauses.emplace_back(std::move(filter));
   }

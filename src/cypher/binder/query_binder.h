@@ -6,6 +6,7 @@
 #pragma once
 
 #include <absl/container/flat_hash_map.h>
+#include <absl/functional/function_ref.h>
 
 #include <deque>
 #include <map>
@@ -13,7 +14,6 @@
 #include <string>
 
 #include "cypher/binder/bound_query.h"
-#include "cypher/binder/guard_tracker.h"
 #include "cypher/syntax/syntax.h"
 
 namespace epochgraph {
@@ -33,8 +33,6 @@ class QueryBinder {
   // `text` and `schema` outlive the binder.
   QueryBinder(std::string_view text, const Schema& schema) : text_(text), schema_(schema) {}
 
-  // A statement that narrows a variable is bound twice. The first pass ignores the narrowing, and
-  // gives the second the types that the compared operands have without it.
   BoundQuery bind_statement(const QuerySyntax& syntax);
 
  private:
@@ -52,56 +50,16 @@ class QueryBinder {
     VariableId variable;
   };
 
-  // An input from which the values of an expression are computed.
-  struct ValueOrigin {
-    enum class Kind : std::uint8_t { kLiteral, kParameter };
-    Kind kind = Kind::kLiteral;
-    // The hash of the literal, or the index of the parameter and the hashes of its nested keys.
-    std::vector<std::uint64_t> path;
-    // It only selects among the values of a parameter that is another origin: the bound of a slice,
-    // or the list of a comprehension beside the fields that its projection reads.
-    bool is_selector = false;
-  };
-
-  // What a property is compared with.
-  struct ComparedOperand {
-    std::vector<ComparedConstant> constants;  // Before any guard. Empty if unknown.
-    EvaluableExpression evaluable;
-    bool is_list = false;
-    std::uint32_t operand_id = 0;
-    std::uint64_t hash = 0;  // Equal for operands with the same values. 0 if they are unknown.
-    std::vector<ValueOrigin> origins;  // Empty if unknown.
-  };
-
-  // A conjunct that every row has passed, which compares a property with one of some constants.
-  struct PassedComparison {
-    Expression property;
-    std::vector<ComparedOperand> alternatives;
-    std::uint32_t offset = 0;
-    std::size_t part_index = 0;                     // See GuardTracker.
-    std::vector<EvaluableExpression> local_guards;  // Of the enclosing AND, OR and CASE.
-    bool is_inequality = false;
-    bool is_deferrable = false;  // See AlternativesCheck.
-    bool is_exempt = false;      // It has no check, but shares its types with other query parts.
-    // Set for a derived comparison, whose `property` is any expression: its types without
-    // narrowing. With `is_exempt` it keeps its check, and takes the types of any query part.
-    std::optional<TypeSet> derived_types;
-    std::optional<VariableId> derived_variable;  // The only stored variable that it reads.
-  };
-
   // What the binder knows of a variable besides its VariableInfo.
   struct VariableNotes {
-    // Set while a later pattern than the declaring one restricts its labels or edge types.
+    // Set while a later pattern than the declaring one restricts its written labels or edge types.
     std::optional<StaticType> narrowed_type;
     bool may_derive_from_parameter = false;
     bool is_volatile = false;  // Its expression calls rand().
     // Set if the variable is an alias of a parameter.
     std::optional<std::uint32_t> parameter_index;
-    std::vector<ComparedConstant> constants;  // The values that it can have, if they are known.
-    std::size_t subquery_depth = 0;           // Of its declaration.
-    std::size_t part_index = 0;               // Of its declaration; see GuardTracker.
-    std::vector<ValueOrigin> origins;         // Of its values. Empty if unknown.
-    std::vector<PassedComparison> comparisons;
+    std::size_t subquery_depth = 0;             // Of its declaration.
+    std::set<std::string> filtered_properties;  // See check_filtered_properties.
   };
 
   // An expression that a projection has computed. After aggregation or DISTINCT, an expression of
@@ -132,7 +90,6 @@ class QueryBinder {
   };
 
   // binder.cc
-  BoundQuery run_pass(const QuerySyntax& syntax);
   // A WITH at the start of a branch may import the variables of `importable`.
   UnionQuery bind_union(const QuerySyntax& syntax, const Scope& importable,
                         std::vector<std::string>& column_names);
@@ -148,7 +105,7 @@ class QueryBinder {
   void count_scope_entries(std::uint32_t offset);
   VariableId declare_variable(std::string_view name, StaticType type, std::uint32_t offset);
   std::optional<VariableId> use_variable(std::string_view name, std::uint32_t offset);
-  // The type at the current clause, which may be narrower than that of its VariableInfo.
+  // The type of its VariableInfo, with the labels or edge types written up to the current clause.
   const StaticType& get_variable_type(VariableId variable) const;
   void narrow_variable(VariableId variable, StaticType type);
   // Reverts the records from `first_record` on, for the variables below `end_variable`.
@@ -168,16 +125,30 @@ class QueryBinder {
   EdgePattern declare_edge(const EdgeSyntax& syntax, MatchClause& match);
   void check_shortest_path(const PathSyntax& syntax, const PathPattern& path) const;
   void record_inferred_types(const MatchClause& match);
-  void narrow_bound_variables(const MatchSyntax& syntax, const MatchClause& match);
   void bind_path_predicates(const PathSyntax& syntax, PathPattern& path, VariableId first_variable,
                             std::vector<Expression>& predicates);
   void bind_element_predicates(const ElementSyntax& syntax, VariableId variable,
                                std::vector<Expression>& predicates);
   void bind_length_predicates(const ElementSyntax& syntax, EdgePattern& edge,
                               VariableId first_variable, std::vector<Expression>& predicates);
-  // With `is_strict`, each spelling of a label test counts, and as a written label.
-  void narrow_by_label_tests(const ExpressionSyntax& condition, bool is_strict);
   void append_conjuncts(const ExpressionSyntax& syntax, std::vector<Expression>& conjuncts);
+
+  // label_test_binder.cc
+  using LabelTestVisitor = absl::FunctionRef<void(VariableId, const ExpressionSyntax& labels)>;
+  // Visits the conjuncts of `condition` that test the label or edge type of a variable.
+  void visit_label_tests(const ExpressionSyntax& condition, LabelTestVisitor visit) const;
+  // Restricts the elements that `match` declares by the label tests among the conjuncts.
+  void move_label_tests(const ExpressionSyntax& condition, MatchClause& match);
+  // Likewise for the conditions inside `syntax`.
+  void move_label_tests(const PathSyntax& syntax, MatchClause& match);
+  void narrow_bound_variables(const MatchSyntax& syntax, const MatchClause& match);
+  void narrow_by_label_tests(const ExpressionSyntax& condition);
+  // For a clause that removes the rows which fail `conjuncts`: requires that the labels written
+  // from `first_record` on, or tested by `predicate`, declare each property that such a clause has
+  // compared.
+  void check_filtered_properties(std::size_t first_record, std::span<const Expression> conjuncts,
+                                 const std::optional<ExpressionSyntax>& predicate,
+                                 std::uint32_t offset);
 
   // repetition_binder.cc
   EdgePattern declare_repetition(const EdgeSyntax& syntax, VariableId left_node);
@@ -245,92 +216,9 @@ class QueryBinder {
                         std::uint32_t offset);
   void check_compared_value(const StaticType& stored, const std::string& description,
                             Expression& other, std::uint32_t offset, bool is_ordering = false);
-
-  // narrowing_check.cc
-  // For a clause that removes the rows which fail `conjuncts` or the narrowing from `first_record`
-  // on: requires that all such conjuncts can still match with the narrowed types, and with the
-  // label tests of `predicate`.
-  void check_filtering_clause(std::size_t first_record, std::span<const Expression> conjuncts,
-                              const std::optional<ExpressionSyntax>& predicate,
-                              std::uint32_t offset);
-  // As check_comparison. Where only narrowing has excluded a type of the compared property, one
-  // value of a remaining type suffices; that is noted in `narrowed_comparisons_`.
-  bool check_narrowed_comparison(BinaryOperator comparison, Expression& left, Expression& right,
-                                 std::uint32_t offset);
-  // As check_narrowed_comparison, for a simple CASE. Its WHEN values are alternatives.
-  void check_narrowed_case(Expression& expression, std::uint32_t offset);
-  // The declared types of a property of a narrowed variable. For any other operand, its own types.
-  TypeSet get_types_before_narrowing(const Expression& operand) const;
-  // Replaces the `narrowed_comparisons_` from `first_index` on by one, if `disjunction` consists of
-  // alternatives for one property. False if it does not.
-  bool merge_narrowed_comparisons(std::size_t first_index, const Expression& disjunction);
-  // Exempts the `narrowed_comparisons_` from `first_index` on, except those of subqueries. For a
-  // context in which a correct query may have a comparison that never matches.
-  void exempt_narrowed_comparisons(std::size_t first_index);
-  // Gives the properties in a list or map expression their types before narrowing. False if
-  // no type changes.
-  bool widen_member_types(Expression& collection) const;
-  // Adds `guards` to the `narrowed_comparisons_` from `first_index` on.
-  void guard_narrowed_comparisons(std::size_t first_index,
-                                  std::span<const EvaluableExpression> guards);
-  void add_narrowing_checks();
-  // True if `other` compares the values of `passed` in another query part, and its variable's
-  // declaration allows the types of both. Such parts divide the values by label. For `<>`, which
-  // keeps the row, `other` may be in any part.
-  bool shares_compared_values(const PassedComparison& passed, const PassedComparison& other) const;
-  // Requires that a value which reaches `passed` has a type of its property, or reaches one of
-  // `sharing_comparisons` too and has a type of that one.
-  void add_alternatives_check(const PassedComparison& passed,
-                              std::span<const PassedComparison* const> sharing_comparisons);
-  // The values of `operand` in the rows that pass `guards`. Empty if they are unknown.
-  std::vector<ComparedConstant> list_reaching_constants(
-      const ComparedOperand& operand, std::span<const EvaluableExpression> guards);
-  PassedComparison make_passed_comparison(std::uint32_t offset) const;
-  ComparedOperand make_compared_operand(const Expression& expression, bool is_list);
-  void recheck_comparison(PassedComparison& passed, VariableId variable);
-  // False if `condition` is no such comparison, or tests another property than `passed` has.
-  bool collect_alternatives(const Expression& condition, PassedComparison& passed);
-  // The values that `expression` can have, or with `is_list` its elements. Empty if any is unknown.
-  std::vector<ComparedConstant> list_constants(const Expression& expression, bool is_list) const;
-  // As list_constants, within the limit on the constants of one variable.
-  std::vector<ComparedConstant> list_noted_constants(const Expression& expression,
-                                                     bool is_list) const;
-  void note_constants(VariableId variable, const Expression& expression, bool is_list);
-  // As list_constants, but only for the rows that pass the guards of a query part.
-  std::vector<ComparedConstant> list_guarded_constants(const Expression& expression,
-                                                       std::size_t part_index);
-  // `variable` holds a column of the subquery of a CALL.
-  void note_column_constants(VariableId variable, const UnionQuery& query,
-                             std::size_t column_index);
-  // The result of min, max and collect consists of values of the argument.
-  void note_aggregated_constants(const AggregateCall& call);
-
-  // derived_comparisons.cc
-  // Records `types` in the first pass. The second makes the same sequence of calls, and gets the
-  // recorded types.
-  TypeSet exchange_operand_types(TypeSet types);
-  // As check_narrowed_comparison, for operands other than a property of a narrowed variable.
-  // `unnarrowed_types` are those of both operands, or of the elements of the list of an IN.
-  bool check_derived_comparison(BinaryOperator comparison, Expression& left, Expression& right,
-                                std::pair<TypeSet, TypeSet> unnarrowed_types, std::uint32_t offset);
-  // Notes that one of `alternatives` must have a type of `stored_type`, which is that of `stored`
-  // or of its elements. False if narrowing has excluded no type, or if that check is not possible.
-  bool note_derived_comparison(const Expression& stored, const StaticType& stored_type,
-                               TypeSet unnarrowed_types, std::span<Expression* const> alternatives,
-                               bool is_list, std::uint32_t offset);
-  // As merge_narrowed_comparisons, for derived comparisons.
-  bool merge_derived_comparisons(std::size_t first_index, const Expression& disjunction);
-
-  // value_origins.cc
-  // Literals count only if there is no other origin. Empty if an origin is unknown.
-  std::vector<ValueOrigin> list_origins(const Expression& expression) const;
-  // Appends the origins of the field of `expression` at `key_hashes`. False if one is unknown, or
-  // if `step_count` exceeds its limit.
-  bool collect_origins(const Expression& expression, std::vector<std::uint64_t> key_hashes,
-                       std::vector<ValueOrigin>& origins, std::size_t& step_count) const;
-  // True if an origin of one operand equals or contains an origin of the other.
-  static bool has_common_origin(const ComparedOperand& left, const ComparedOperand& right,
-                                bool ignores_selectors);
+  // Fails if `stored`, or a stored member or element of it, has two incomparable types.
+  void require_single_type(const StaticType& stored, const std::string& description,
+                           std::uint32_t offset) const;
 
   std::string_view text_;
   const Schema& schema_;
@@ -338,22 +226,15 @@ class QueryBinder {
   std::vector<VariableNotes> notes_;  // Indexed by VariableId.
   std::vector<Reference> references_;
   std::vector<NarrowingRecord> narrowing_records_;
-  std::vector<PassedComparison> narrowed_comparisons_;  // Checked at the end of the statement.
-  std::vector<StaticType> column_types_;                // Of the union that was bound last.
-  std::set<std::string> map_keys_;  // Of all maps that the text has written so far.
+  std::vector<StaticType> column_types_;  // Of the union that was bound last.
+  std::set<std::string> map_keys_;        // Of all maps that the text has written so far.
   absl::flat_hash_map<std::string_view, std::uint32_t> parameter_indexes_;
   std::deque<std::string> call_column_names_;  // Scopes also point into these.
-  std::vector<TypeSet> unnarrowed_types_;      // See exchange_operand_types.
-  std::size_t unnarrowed_type_index_ = 0;
-  bool is_first_pass_ = false;
-  bool has_ignored_narrowing_ = false;
-  GuardTracker guard_tracker_;
   Scope scope_;
   Scope outer_scope_;  // What the current subquery imports; visible in all its clauses.
   ProjectionState* projection_ = nullptr;  // Set while substitutions apply.
   bool allows_aggregate_ = false;
   bool has_pattern_ = false;  // Aggregates and subqueries after a pattern derive from the graph.
-  std::uint32_t operand_count_ = 0;  // The highest Expression::operand_id.
   std::size_t volatile_call_count_ = 0;
   std::size_t subquery_count_ = 0;
   std::size_t subquery_depth_ = 0;

@@ -79,6 +79,7 @@ EdgePattern QueryBinder::declare_repetition(const EdgeSyntax& syntax, VariableId
   }
   MatchClause body;
   body.paths.push_back(declare_path(*syntax.repeated_path, get_next_variable(), body));
+  move_label_tests(*syntax.repeated_path, body);
   narrow_patterns(body.paths, schema_);
   record_inferred_types(body);
   Repetition repetition{.path = body.paths[0],

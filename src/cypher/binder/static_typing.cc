@@ -197,6 +197,7 @@ StaticType unite_types(const StaticType& left, const StaticType& right) {
       .written_edge_types = unite_ids(first.written_edge_types, second.written_edge_types),
       .defers_errors = first.defers_errors || second.defers_errors,
       .is_id = first.is_id && second.is_id,
+      .has_stored_key = first.has_stored_key && second.has_stored_key,
       .is_property_map = first.is_property_map && second.is_property_map,
       .source = first.source.empty() ? second.source : first.source};
   if (first.element == second.element && first.members == second.members) {
@@ -223,6 +224,7 @@ StaticType make_list_type(const StaticType& element) {
                   .element_types = element.types,
                   .defers_errors = element.defers_errors,
                   .is_id = element.is_id,
+                  .has_stored_key = element.has_stored_key,
                   .source = element.source};
   if (element.types.intersects(kList | kMap) && element.types != kAnyType)
     set_element(list, element);
@@ -237,6 +239,7 @@ StaticType get_element_type(const StaticType& list) {
   StaticType element{.types = list.element_types,
                      .defers_errors = list.defers_errors,
                      .is_id = list.is_id,
+                     .has_stored_key = list.has_stored_key,
                      .source = list.source};
   if (element.types.intersects(kList)) return element;
   copy_element_ids(list, element);
@@ -290,18 +293,14 @@ StaticType infer_keyed_type(const Expression& subscript, const Schema& schema) {
   const StaticType& subject = subscript.operands[0].type;
   const Expression& key = subscript.operands[1];
   TypeSet any_types;
-  bool has_ambiguous_key = false;
-  for (const auto& [name, types] : list_key_types(subject, schema)) {
-    any_types = any_types | types;
-    has_ambiguous_key |= types != kNumberType && std::popcount(types.get_bits()) > 1;
-  }
+  for (const auto& [name, types] : list_key_types(subject, schema)) any_types = any_types | types;
   if (any_types.is_empty() || key.kind == ExpressionKind::kLiteral) return subscript.type;
-  // The key selects one type, which is known only at run time. A key that derives from stored data,
-  // as in keys(n), ranges over properties of any types.
-  if (!has_ambiguous_key && key.type.source.empty() && std::popcount(any_types.get_bits()) > 1)
+  // The key selects one type, which is known only at run time.
+  if (key.type.source.empty() && std::popcount(any_types.get_bits()) > 1)
     return {.source = subject.source};
-  if (!is_graph_element(subject.types) && !key.type.source.empty()) return subscript.type;
   StaticType type = subscript.type;
+  type.has_stored_key = !key.type.source.empty();
+  if (type.has_stored_key && !is_graph_element(subject.types)) return type;
   type.types = any_types;
   type.defers_errors = true;
   type.source = subject.source;

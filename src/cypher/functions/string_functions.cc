@@ -120,8 +120,57 @@ Value replace_substrings(FunctionArguments arguments, const FunctionContext& con
   return Value::make_string(text.empty() ? output : output.append(margin));
 }
 
+// At each offset, the first matching delimiter counts. With an empty one, the parts are the
+// characters outside the others.
+Value split_at_any(std::string_view text, std::span<const Value> delimiter_values,
+                   const FunctionContext& context) {
+  constexpr std::size_t kMaxDelimiterBytes = 256;
+  std::vector<std::string_view> delimiters;
+  std::size_t delimiter_bytes = 0;
+  for (const Value& delimiter : delimiter_values) {
+    if (!delimiter.is_string()) {
+      throw_error(ErrorCode::kEvaluationError,
+                  "type error: a delimiter of split() must be STRING, but is {}",
+                  get_type_name(delimiter.get_type()));
+    }
+    if (!delimiter.get_string().empty()) delimiters.push_back(delimiter.get_string());
+    delimiter_bytes += delimiter.get_string().size();
+  }
+  if (delimiter_bytes > kMaxDelimiterBytes) {
+    throw_error(ErrorCode::kLimitExceeded,
+                "the list of delimiters of split() has {} bytes, above the limit of {}",
+                delimiter_bytes, kMaxDelimiterBytes);
+  }
+  context.check_loop_time(text.size() * delimiters.size());
+  const bool separates_characters = delimiters.size() < delimiter_values.size();
+  std::vector<Value> parts;
+  const auto add_part = [&](std::string_view part) {
+    if (parts.size() == parts.capacity())
+      context.check_result_size("split()", parts.size() * sizeof(Value));
+    if (!part.empty() || !separates_characters) parts.push_back(Value::make_string(part));
+  };
+  const auto add_segment = [&](std::string_view segment) {
+    separates_characters ? visit_parts(segment, "", add_part) : add_part(segment);
+  };
+  std::size_t start = 0;
+  for (std::size_t offset = 0; offset < text.size();) {
+    const auto match = std::ranges::find_if(delimiters, [&](std::string_view delimiter) {
+      return text.substr(offset).starts_with(delimiter);
+    });
+    if (match == delimiters.end()) {
+      ++offset;
+      continue;
+    }
+    add_segment(text.substr(start, offset - start));
+    start = offset += match->size();
+  }
+  add_segment(text.substr(start));
+  return Value::make_list(std::move(parts));
+}
+
 Value split_string(FunctionArguments arguments, const FunctionContext& context) {
   const std::string_view text = arguments[0].get_string();
+  if (arguments[1].is_list()) return split_at_any(text, arguments[1].get_elements(), context);
   const std::string_view delimiter = arguments[1].get_string();
   const std::size_t part_count = count_parts(text, delimiter);
   context.check_result_size("split()", part_count * sizeof(Value));
@@ -148,7 +197,7 @@ std::vector<FunctionDefinition> list_string_functions() {
       {"right", {kString, kInt}, kString, get_suffix},
       {"substring", {kString, kInt, kInt}, kString, get_substring, 1},
       {"replace", {kString, kString, kString}, kString, replace_substrings},
-      {"split", {kString, kString}, kList, split_string},
+      {"split", {kString, kString | kList}, kList, split_string},
   };
 }
 

@@ -3,6 +3,7 @@
 #include <utility>
 
 #include "cypher/syntax/parser.h"
+#include "cypher/value/unicode.h"
 
 namespace epochgraph {
 namespace {
@@ -39,6 +40,32 @@ std::uint32_t measure_depth(const QuerySyntax& query) {
     }
   }
   return depth;
+}
+
+// True at a token that starts an operand and cannot continue one. The name before it is then a
+// keyword, and no variable.
+bool is_at_operand(const TokenCursor& cursor, std::size_t distance) {
+  if (cursor.peek_token(distance).kind == TokenKind::kSymbol) return false;
+  constexpr auto kInfixKeywords =
+      std::to_array<std::string_view>({"AND", "OR", "XOR", "IN", "IS", "STARTS", "ENDS", "CONTAINS",
+                                       "WHEN", "THEN", "ELSE", "END"});
+  return std::ranges::none_of(
+      kInfixKeywords, [&](std::string_view keyword) { return cursor.is_at(keyword, distance); });
+}
+
+// Searches the rest of the current parentheses, outside nested brackets.
+bool has_from_keyword(const TokenCursor& cursor) {
+  for (std::size_t distance = 0;
+       !cursor.is_at(")", distance) && cursor.peek_token(distance).kind != TokenKind::kEnd;) {
+    if (cursor.is_at("FROM", distance) &&
+        (is_at_operand(cursor, distance + 1) || cursor.is_at("(", distance + 1))) {
+      return true;
+    }
+    const bool is_bracket =
+        cursor.peek_token(distance).closing_index > cursor.get_index() + distance;
+    distance = is_bracket ? cursor.skip_brackets(distance) : distance + 1;
+  }
+  return false;
 }
 
 }  // namespace
@@ -114,8 +141,11 @@ ExpressionSyntax Parser::parse_call() {
   if (call.name.starts_with('<'))
     cursor_.fail_at(call.offset, "a function name cannot start with <");
   call.is_distinct = cursor_.accept_token("DISTINCT");
+  if (!call.is_distinct && cursor_.is_at("ALL") && is_at_operand(cursor_, 1)) cursor_.take_token();
   call.has_star = cursor_.accept_token("*");
-  if (!call.has_star && !cursor_.is_at(")")) {
+  if (are_equal_ignoring_case(call.name, "trim") && has_from_keyword(cursor_)) {
+    parse_trim_arguments(call);
+  } else if (!call.has_star && !cursor_.is_at(")")) {
     do {
       call.operands.push_back(parse_expression());
     } while (cursor_.accept_token(","));
@@ -124,23 +154,19 @@ ExpressionSyntax Parser::parse_call() {
   return finish_expression(std::move(call));
 }
 
-ExpressionSyntax Parser::parse_case() {
-  ExpressionSyntax expression = start_expression(SyntaxKind::kCase);
-  cursor_.take_token();
-  if (!cursor_.is_at("WHEN")) {
-    expression.kind = SyntaxKind::kSimpleCase;
-    expression.operands.push_back(parse_expression());
+// trim([LEADING | TRAILING | BOTH] [characters] FROM text)
+void Parser::parse_trim_arguments(ExpressionSyntax& call) {
+  call.name = "btrim";
+  if (cursor_.accept_token("LEADING")) {
+    call.name = "ltrim";
+  } else if (cursor_.accept_token("TRAILING")) {
+    call.name = "rtrim";
+  } else {
+    cursor_.accept_token("BOTH");
   }
-  cursor_.expect_token("WHEN");
-  do {
-    expression.operands.push_back(parse_expression());
-    cursor_.expect_token("THEN");
-    expression.operands.push_back(parse_expression());
-  } while (cursor_.accept_token("WHEN"));
-  expression.operands.push_back(cursor_.accept_token("ELSE") ? parse_expression()
-                                                             : make_literal({}));
-  cursor_.expect_token("END");
-  return finish_expression(std::move(expression));
+  if (!cursor_.is_at("FROM")) call.operands.push_back(parse_expression());
+  cursor_.expect_token("FROM");
+  call.operands.insert(call.operands.begin(), parse_expression());
 }
 
 ExpressionSyntax Parser::parse_map() {

@@ -70,7 +70,7 @@ bool Parser::parse_infix(ExpressionSyntax& left, Precedence min_precedence) {
     }
   }
   if (min_precedence <= Precedence::kPredicate && (cursor_.is_at("IS") || cursor_.is_at("::"))) {
-    left = parse_null_test(std::move(left));
+    left = parse_is_test(std::move(left));
     return true;
   }
   const auto rule = std::ranges::find_if(
@@ -118,8 +118,19 @@ ExpressionSyntax Parser::parse_comparisons(ExpressionSyntax left, BinaryOperator
   return finish_expression(std::move(chain));
 }
 
-ExpressionSyntax Parser::parse_null_test(ExpressionSyntax subject) {
+ExpressionSyntax Parser::parse_is_test(ExpressionSyntax subject) {
   cursor_.accept_token("IS");
+  const std::size_t keyword_distance = cursor_.is_at("NOT") ? 1 : 0;
+  if (cursor_.is_at("NORMALIZED", keyword_distance) ||
+      cursor_.is_at("NORMALIZED", keyword_distance + 1)) {
+    cursor_.fail_unsupported("IS NORMALIZED");
+  }
+  if (!cursor_.is_at("NOT") && !cursor_.is_at("NULL") && !cursor_.is_at("::") &&
+      !cursor_.is_at("TYPED")) {
+    ExpressionSyntax test = wrap_expression(SyntaxKind::kLabelTest, std::move(subject));
+    test.operands.push_back(parse_label_operation(SyntaxKind::kOr));
+    return finish_expression(std::move(test));
+  }
   ExpressionSyntax test = wrap_expression(SyntaxKind::kUnary, std::move(subject));
   test.unary_operator =
       cursor_.accept_token("NOT") ? UnaryOperator::kIsNotNull : UnaryOperator::kIsNull;

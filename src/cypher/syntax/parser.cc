@@ -9,11 +9,13 @@ Parser::NestingGuard::NestingGuard(Parser& parser) : parser_(parser) {
 
 QuerySyntax Parser::parse_statement() {
   QueryMode mode = QueryMode::kExecute;
+  skip_query_options();
   if (cursor_.accept_token("EXPLAIN")) {
     mode = QueryMode::kExplain;
   } else if (cursor_.accept_token("PROFILE")) {
     mode = QueryMode::kProfile;
   }
+  skip_query_options();
   QuerySyntax query = parse_union(true);
   query.mode = mode;
   const bool has_terminator = cursor_.accept_token(";");
@@ -23,6 +25,22 @@ QuerySyntax Parser::parse_statement() {
     cursor_.fail_expecting("the end of the query");
   }
   return query;
+}
+
+// CYPHER [5] [name=value ...]. The options select Neo4j's planner and runtime, and change no
+// result.
+void Parser::skip_query_options() {
+  if (!cursor_.accept_token("CYPHER")) return;
+  const Token& version = cursor_.peek_token();
+  if (version.kind == TokenKind::kInteger || version.kind == TokenKind::kFloat) {
+    if (version.text != "5") cursor_.fail_unsupported("a Cypher version other than 5");
+    cursor_.take_token();
+  }
+  while (cursor_.is_at_name() && cursor_.is_at("=", 1)) {
+    cursor_.take_token();
+    cursor_.take_token();
+    cursor_.expect_name("the value of a query option");
+  }
 }
 
 QuerySyntax Parser::parse_union(bool requires_return) {
@@ -59,6 +77,12 @@ BranchSyntax Parser::parse_branch(bool requires_return) {
       branch.clauses.emplace_back(UnwindSyntax{std::move(list), cursor_.expect_name("a variable")});
     } else if (cursor_.is_at("WITH")) {
       branch.clauses.emplace_back(parse_projection());
+    } else if (cursor_.is_at("ORDER") || cursor_.is_at("SKIP") || cursor_.is_at("OFFSET") ||
+               cursor_.is_at("LIMIT")) {
+      count_clause();
+      ProjectionSyntax projection{.offset = cursor_.get_offset(), .has_star = true};
+      parse_modifiers(projection);
+      branch.clauses.emplace_back(std::move(projection));
     } else if (!requires_return && !branch.clauses.empty()) {
       return branch;
     } else {
@@ -88,6 +112,12 @@ ProjectionSyntax Parser::parse_projection() {
   if (!projection.has_star) projection.items.push_back(parse_item(!projection.is_return));
   while (cursor_.accept_token(",")) projection.items.push_back(parse_item(!projection.is_return));
 
+  parse_modifiers(projection);
+  if (!projection.is_return) projection.predicate = parse_optional_part("WHERE");
+  return projection;
+}
+
+void Parser::parse_modifiers(ProjectionSyntax& projection) {
   if (cursor_.accept_token("ORDER")) {
     cursor_.expect_token("BY");
     do {
@@ -98,8 +128,6 @@ ProjectionSyntax Parser::parse_projection() {
   }
   projection.skip = parse_optional_part(cursor_.is_at("OFFSET") ? "OFFSET" : "SKIP");
   projection.limit = parse_optional_part("LIMIT");
-  if (!projection.is_return) projection.predicate = parse_optional_part("WHERE");
-  return projection;
 }
 
 ItemSyntax Parser::parse_item(bool requires_alias) {
@@ -109,6 +137,8 @@ ItemSyntax Parser::parse_item(bool requires_alias) {
     item.name = cursor_.expect_name("an alias");
   } else if (item.expression.kind == SyntaxKind::kVariable) {
     item.name = item.expression.name;
+  } else if (item.expression.kind == SyntaxKind::kMapProjection) {
+    item.name = item.expression.operands[0].name;
   } else if (requires_alias) {
     cursor_.fail_at(offset, "an expression in WITH needs an alias (AS name)");
   } else {

@@ -52,6 +52,9 @@ class Parser {
   BranchSyntax parse_branch(bool requires_return);
   MatchSyntax parse_match_body();
   ProjectionSyntax parse_projection();
+  // ORDER BY, SKIP and LIMIT.
+  void parse_modifiers(ProjectionSyntax& projection);
+  void skip_query_options();
   ItemSyntax parse_item(bool requires_alias);
   std::optional<ExpressionSyntax> parse_optional_part(std::string_view keyword);
   void reject_unsupported_clause() const;
@@ -59,6 +62,18 @@ class Parser {
 
   // call_parser.cc
   CallSyntax parse_call_clause(bool is_optional);
+
+  // case_parser.cc
+  ExpressionSyntax parse_case();
+  ExpressionSyntax parse_case_end(ExpressionSyntax expression);
+  ExpressionSyntax parse_simple_case(std::uint32_t offset);
+  // Parses a test that starts with its operator, such as `> 5`, if there is one.
+  std::optional<ExpressionSyntax> parse_when_comparison(const ExpressionSyntax& subject);
+  ExpressionSyntax make_equality(ExpressionSyntax left, ExpressionSyntax right);
+  // The index of the first condition that holds when `variable` is `subject`. Replaces each
+  // condition by its index.
+  ExpressionSyntax make_branch_index(ExpressionSyntax subject, const std::string& variable,
+                                     std::vector<ExpressionSyntax>& conditions);
 
   // pattern_parser.cc
   bool is_at_path_pattern(std::size_t distance) const;
@@ -84,7 +99,7 @@ class Parser {
   bool parse_infix(ExpressionSyntax& left, Precedence min_precedence);
   std::optional<BinaryOperator> accept_comparison();
   ExpressionSyntax parse_comparisons(ExpressionSyntax left, BinaryOperator first_operator);
-  ExpressionSyntax parse_null_test(ExpressionSyntax subject);
+  ExpressionSyntax parse_is_test(ExpressionSyntax subject);
   ExpressionSyntax parse_postfix(ExpressionSyntax subject);
   ExpressionSyntax parse_subscript(ExpressionSyntax subject);
   ExpressionSyntax parse_number(bool is_negative);
@@ -101,7 +116,7 @@ class Parser {
   ExpressionSyntax parse_atom();
   ExpressionSyntax parse_named_atom();
   ExpressionSyntax parse_call();
-  ExpressionSyntax parse_case();
+  void parse_trim_arguments(ExpressionSyntax& call);
   ExpressionSyntax parse_map();
   ExpressionSyntax parse_map_projection(ExpressionSyntax subject);
   ExpressionSyntax parse_brackets();

@@ -4,13 +4,26 @@
 #include "cypher/syntax/parser.h"
 
 namespace epochgraph {
+namespace {
+
+// True at the IS of `IS Label`, and not at a variable of that name.
+bool is_at_label_keyword(const TokenCursor& cursor, std::size_t distance) {
+  const std::size_t next = distance + 1;
+  return cursor.is_at("IS", distance) && !cursor.is_at("WHERE", next) &&
+         !cursor.is_at("IS", next) &&
+         (cursor.is_at_name(next) || cursor.is_at("!", next) || cursor.is_at("%", next) ||
+          cursor.is_at("(", next));
+}
+
+}  // namespace
 
 // True at a node pattern that an edge pattern and another node pattern follow.
 bool Parser::is_at_path_pattern(std::size_t distance) const {
   if (!cursor_.is_at("(", distance)) return false;
   const std::size_t content = distance + (cursor_.is_at_name(distance + 1) ? 2 : 1);
   if (!cursor_.is_at(")", content) && !cursor_.is_at(":", content) &&
-      !cursor_.is_at("{", content) && !cursor_.is_at("WHERE", content)) {
+      !cursor_.is_at("{", content) && !cursor_.is_at("WHERE", content) &&
+      !is_at_label_keyword(cursor_, content) && !is_at_label_keyword(cursor_, distance + 1)) {
     return false;
   }
   distance = cursor_.skip_brackets(distance);
@@ -188,8 +201,10 @@ EdgeSyntax Parser::parse_edge() {
 }
 
 void Parser::parse_element_start(ElementSyntax& element) {
-  if (cursor_.is_at_name() && !cursor_.is_at("WHERE")) element.variable = cursor_.take_token().text;
-  if (cursor_.is_at(":")) element.labels = parse_labels();
+  if (cursor_.is_at_name() && !cursor_.is_at("WHERE") && !is_at_label_keyword(cursor_, 0))
+    element.variable = cursor_.take_token().text;
+  if (cursor_.accept_token(":") || cursor_.accept_token("IS"))
+    element.labels = parse_label_operation(SyntaxKind::kOr);
 }
 
 void Parser::parse_element_end(ElementSyntax& element) {

@@ -102,7 +102,7 @@ struct UnwindSyntax {
 
 struct ItemSyntax {
   ExpressionSyntax expression;
-  std::string name;  // The alias, or else the expression's text.
+  std::string name;  // The alias, the variable that it is or projects, or else its text.
 };
 
 struct SortKeySyntax {

@@ -410,9 +410,7 @@ Error StatementRunner::describe_timeout(std::uint64_t id) const {
                       "queries to end (max_low_priority_queries)",
                       low_running_count_.get_total());
   }
-  return make_error(ErrorCode::kDeadlineExceeded,
-                    "the query did not finish within its timeout, after reading {} edges",
-                    run.execution->get_counters().edge_count);
+  return make_error(ErrorCode::kDeadlineExceeded, "the query did not finish within its timeout");
 }
 
 bool StatementRunner::is_low_priority(std::uint64_t id) const {

@@ -5,7 +5,6 @@
 #include "base/query_isolation.h"
 #include "cypher/binder/binder.h"
 #include "query/coordinator/subplan_run.h"
-#include "query/optimizer/deferred_checks.h"
 #include "query/optimizer/guarded_plan.h"
 #include "query/plan/explain.h"
 #include "query/planner/planner.h"
@@ -17,9 +16,6 @@ constexpr std::uint64_t kExecutionsWithText = 2;
 constexpr WorkBudget kMaxWorkBudget = WorkBudget{1} << 40;
 // Replies of this total size are processed while the rest of their round is under way.
 constexpr std::size_t kMaxInboxBytes = 16 << 10;
-// The steps of a step-limited compared expression; see ComparedValueReader.
-constexpr WorkBudget kMinCheckSteps = 1024;
-constexpr std::size_t kParameterBytesPerCheckStep = 16;
 
 WorkBudget clamp_budget(WorkBudget work_budget) {
   return std::clamp<WorkBudget>(work_budget, 1, kMaxWorkBudget);
@@ -59,15 +55,12 @@ class QueryExecution::Implementation {
       requests_.is_partition_read.resize(plan_->catalog->get_partition_count());
     }
     const ValueLimitScope limit_scope(context_.settings.get_value_limits());
-    std::set<std::size_t> failed_indexes;
     try {
-      check_compared_values(evaluate_constants(parameters), failed_indexes);
+      evaluate_constants(parameters);
       main_run_.start(kMainSubplan, 0);
     } catch (const ErrorException& exception) {
       fail_query(exception.get_error());
-      if (!failed_indexes.empty()) {
-        restart_query(add_deferred_suffix(plan_->text, failed_indexes), parameters, snapshot);
-      } else if (error_.code == ErrorCode::kEvaluationError && plan_->has_guarded_plan) {
+      if (error_.code == ErrorCode::kEvaluationError && plan_->has_guarded_plan) {
         restart_query(plan_->text + std::string(kGuardedPlanSuffix), parameters, snapshot);
       }
     } catch (const LongEvaluation&) {
@@ -168,8 +161,7 @@ class QueryExecution::Implementation {
     constant_error_ = std::move(constant_error);
   }
 
-  // Returns the size of the constants in bytes.
-  std::size_t evaluate_constants(const Value& parameters) {
+  void evaluate_constants(const Value& parameters) {
     Frame& frame = main_run_.get_frame();
     frame.resize(plan_->slots.size());
     std::vector<Value> values = get_or_throw(resolve_parameters(plan_->query, parameters));
@@ -187,74 +179,6 @@ class QueryExecution::Implementation {
       }
       context_.check_memory(constant_bytes += frame[assignment.slot].get_byte_size());
     }
-    return constant_bytes;
-  }
-
-  // Absent after an error, which only the plan may report, or after more than `max_steps`.
-  std::optional<Value> try_evaluate_compared(const PlanExpression& expression, WorkBudget max_steps,
-                                             std::size_t& constant_bytes) {
-    const WorkBudget withheld_steps =
-        context_.step_allowance > max_steps ? context_.step_allowance - max_steps : 0;
-    context_.step_allowance -= withheld_steps;
-    std::optional<Value> result;
-    try {
-      Result<Value> value = catch_error([&] {
-        Value evaluated = main_run_.get_evaluator().evaluate_root(expression);
-        context_.check_memory(constant_bytes += evaluated.get_byte_size());
-        return evaluated;
-      });
-      if (value) result = *std::move(value);
-    } catch (const LongEvaluation&) {
-      if (withheld_steps == 0 || context_.step_allowance >= 0) throw;
-    }
-    context_.step_allowance += withheld_steps;
-    return result;
-  }
-
-  // Throws if an AlternativesCheck fails. If all that fail are deferrable, sets `failed_indexes`.
-  void check_compared_values(std::size_t constant_bytes, std::set<std::size_t>& failed_indexes) {
-    const std::vector<AlternativesCheck>& checks = plan_->query.alternatives_checks;
-    if (checks.empty()) return;
-    const auto parameters =
-        std::span(main_run_.get_frame())
-            .subspan(plan_->first_parameter, plan_->query.parameter_names.size());
-    WorkBudget limited_steps = kMinCheckSteps;
-    for (const Value& parameter : parameters) {
-      limited_steps +=
-          static_cast<WorkBudget>(parameter.get_byte_size() / kParameterBytesPerCheckStep);
-    }
-    struct Evaluation {
-      std::optional<Value> value;
-      WorkBudget max_steps = 0;  // Of the last attempt.
-    };
-    std::vector<Evaluation> evaluations(plan_->compared_expressions.size());
-    const auto read_value = [&](std::size_t index, bool is_step_limited) -> const Value* {
-      Evaluation& evaluation = evaluations[index];
-      const WorkBudget max_steps = is_step_limited ? limited_steps : kMaxWorkBudget;
-      if (!evaluation.value && evaluation.max_steps < max_steps) {
-        evaluation = {
-            try_evaluate_compared(plan_->compared_expressions[index], max_steps, constant_bytes),
-            max_steps};
-      }
-      return evaluation.value ? &*evaluation.value : nullptr;
-    };
-    // The constants have evaluated these expressions before, so they get steps of their own.
-    const WorkBudget step_allowance = context_.step_allowance;
-    context_.begin_slice(0);
-    std::optional<Error> error;
-    for (std::size_t index = 0; index < checks.size(); ++index) {
-      const AlternativesCheck& check = checks[index];
-      const Status status = check_alternatives(check, parameters, read_value);
-      if (status) continue;
-      if (check.is_in_second_plan || !check.is_deferrable) {
-        failed_indexes.clear();
-        throw ErrorException(status.get_error());
-      }
-      failed_indexes.insert(index);
-      if (!error) error = status.get_error();
-    }
-    context_.step_allowance = step_allowance;
-    if (error) throw ErrorException(*std::move(error));
   }
 
   std::vector<Value> describe_plan() const {

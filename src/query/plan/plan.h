@@ -336,7 +336,6 @@ struct QueryPlan {
   std::vector<SlotInfo> slots;
   Slot first_parameter = 0;  // The parameters' slots are consecutive.
   std::vector<PlanConstant> constants;
-  std::vector<PlanExpression> compared_expressions;  // Those of `query`, compiled.
   std::vector<Subplan> subplans;
   std::vector<Stage> stages;
   // By partition: the first partition with the same replicas. Such partitions share sub-requests.

@@ -71,8 +71,7 @@ PlanExpression fold_literals(PlanBuilder& builder, PlanExpression expression) {
 
 class ExpressionPlanner {
  public:
-  explicit ExpressionPlanner(PlanBuilder& builder, bool hashes_in_constant = false)
-      : builder_(builder), hashes_in_constant_(hashes_in_constant) {}
+  explicit ExpressionPlanner(PlanBuilder& builder) : builder_(builder) {}
 
   PlanExpression compile(const Expression& expression) {
     if (is_in_constant_ || expression.kind <= ExpressionKind::kVariable ||
@@ -195,7 +194,7 @@ class ExpressionPlanner {
     compile_operands(expression, compiled);
     bound_compared_count(expression, compiled);
     if (compiled.opcode == Opcode::kBinary && compiled.binary_operator == BinaryOperator::kIn &&
-        may_repeat(compiled.operands[1]) && (!is_in_constant_ || hashes_in_constant_) &&
+        may_repeat(compiled.operands[1]) && !is_in_constant_ &&
         builder_.is_enabled(PlannerRule::kHashedMembership)) {
       compiled.opcode = Opcode::kMemberOf;
     }
@@ -292,7 +291,6 @@ class ExpressionPlanner {
   }
 
   PlanBuilder& builder_;
-  const bool hashes_in_constant_;  // PlannerRule::kHashedMembership also applies inside a constant.
   bool is_in_constant_ = false;
 };
 
@@ -303,10 +301,6 @@ PlanExpression compile_expression(PlanBuilder& builder, const Expression& expres
   const bool is_plain_call = compiled.opcode == Opcode::kFunction && compiled.operands.empty();
   if (is_plain_call || !is_volatile(expression)) return compiled;
   return builder.make_repeatable(std::move(compiled));
-}
-
-PlanExpression compile_invariant_expression(PlanBuilder& builder, const Expression& expression) {
-  return ExpressionPlanner(builder, true).compile_constant(expression);
 }
 
 Slot compile_row_count(PlanBuilder& builder, const Expression& expression) {

@@ -8,9 +8,6 @@ namespace epochgraph {
 
 PlanExpression compile_expression(PlanBuilder& builder, const Expression& expression);
 
-// For an expression that reads no variable. Adds no constant and no operator to the plan.
-PlanExpression compile_invariant_expression(PlanBuilder& builder, const Expression& expression);
-
 // For SKIP and LIMIT: returns the slot of a value that is evaluated once, before any row.
 Slot compile_row_count(PlanBuilder& builder, const Expression& expression);
 // Compiles a value that is null exactly when `expression` is, and may be cheaper.

@@ -5,7 +5,6 @@
 
 #include "base/query_isolation.h"
 #include "cypher/binder/binder.h"
-#include "query/optimizer/deferred_checks.h"
 #include "query/optimizer/guarded_plan.h"
 #include "query/optimizer/liveness.h"
 #include "query/optimizer/pattern_narrowing.h"
@@ -48,10 +47,8 @@ Result<QueryPlanPtr> compile_plan(std::string_view query_text, const CatalogPtr&
   RETURN_IF_ERROR(run_isolated([&] {
     std::string_view statement = query_text;
     const GuardLevel guard_level = remove_guard_suffixes(statement);
-    const std::set<std::size_t> check_indexes = remove_deferred_suffix(statement);
     plan->query =
         get_or_throw(bind_query(statement, catalog->schema, settings.get_syntax_limits()));
-    defer_checks(plan->query, check_indexes);
     plan->text = query_text;
     plan->fingerprint = compute_digest(query_text);
     plan->catalog = catalog;
@@ -64,9 +61,6 @@ Result<QueryPlanPtr> compile_plan(std::string_view query_text, const CatalogPtr&
     PlanBuilder builder(*plan, settings);
     const SubplanScope main_scope = builder.begin_subplan(SubplanResult::kRows, {});
     plan_node_loading(builder);
-    for (const auto& expression : plan->query.compared_expressions) {
-      plan->compared_expressions.push_back(compile_invariant_expression(builder, *expression));
-    }
     plan_union(builder, main_scope, plan->query.query);
     analyze_liveness(*plan);
     push_down_sinks(*plan, settings.disabled_rules);

@@ -21,14 +21,37 @@ Value read_scalar_field(const EdgeView& edge, const FieldAccess& field) {
                                                     : edge.get_property(field.property));
 }
 
+// Limits the strings that one row copies from one element, which happens in one step.
+class RowSizeLimit {
+ public:
+  explicit RowSizeLimit(const QuerySettings& settings) : max_bytes_(settings.max_row_bytes) {}
+
+  void add_value(const Value& value) {
+    if (!value.is_string()) return;
+    byte_count_ += std::ssize(value.get_string());
+    if (byte_count_ <= max_bytes_) return;
+    throw_error(ErrorCode::kLimitExceeded,
+                "one row reads more than max_row_bytes ({}) from a node or an edge; read fewer of "
+                "its properties in one query",
+                max_bytes_);
+  }
+
+ private:
+  const std::int64_t max_bytes_;
+  std::int64_t byte_count_ = 0;
+};
+
 template <typename View>
 std::vector<Value> read_properties(const View& element,
-                                   const std::vector<PropertyDefinition>& definitions) {
+                                   const std::vector<PropertyDefinition>& definitions,
+                                   const QuerySettings& settings) {
+  RowSizeLimit size_limit(settings);
   std::vector<Value> properties;
   properties.reserve(definitions.size());
   for (PropertyId id; id.value < definitions.size(); ++id) {
     properties.push_back(
         definitions[id.value].is_hidden() ? Value() : Value::from_scalar(element.get_property(id)));
+    size_limit.add_value(properties.back());
   }
   return properties;
 }
@@ -184,7 +207,8 @@ Value GraphReader::read_edge_field(const ExpandOperator& expand, const EdgeScan&
                 {}};
   if (!is_outgoing) std::swap(data.from, data.to);
   if (field.kind == Kind::kElement) {
-    data.properties = read_properties(edge, context_.get_schema().get_edge_type(type).properties);
+    data.properties = read_properties(edge, context_.get_schema().get_edge_type(type).properties,
+                                      context_.settings);
   }
   return Value::make_edge(std::move(data));
 }
@@ -208,9 +232,11 @@ bool GraphReader::scan_list(const ExpandOperator& expand, const AdjacencyAccess&
     const NodeKey neighbor = edge.get_neighbor();
     if (may_reject && is_rejected(edge, neighbor)) return true;
     if (!expand.is_target_bound) frame_[expand.target] = Value::make_node(neighbor);
+    RowSizeLimit size_limit(context_.settings);
     for (std::size_t index = 0; index < expand.loads.size(); ++index) {
       Value& value = frame_[expand.loads[index].slot];
       value = read_edge_field(expand, scan, edge, list.load_fields[index]);
+      size_limit.add_value(value);
       charge_copy(value);
     }
     is_suspended =
@@ -333,7 +359,7 @@ bool GraphReader::scan_nodes(const ScanNodesOperator& scan, const Snapshot& snap
 Value GraphReader::read_whole_node(const NodeView& node) const {
   const LabelDefinition& label = context_.get_schema().get_label(node.get_key().label);
   return Value::make_node(NodeData{node.get_key(), Value::from_scalar(node.get_id()),
-                                   read_properties(node, label.properties)});
+                                   read_properties(node, label.properties, context_.settings)});
 }
 
 bool GraphReader::load_node(const LoadNodeOperator& load,
@@ -352,6 +378,7 @@ bool GraphReader::load_node(const LoadNodeOperator& load,
     node = snapshot->find_node(key);
     if (!node) return false;
   }
+  RowSizeLimit size_limit(context_.settings);
   for (std::size_t index = 0; index < load.loads.size(); ++index) {
     const FieldAccess& field = access.fields[index];
     Value& value = frame_[load.loads[index].slot];
@@ -378,6 +405,7 @@ bool GraphReader::load_node(const LoadNodeOperator& load,
       default:
         value = {};
     }
+    size_limit.add_value(value);
     record_work(compute_byte_cost(value.get_byte_size()));
   }
   return true;
