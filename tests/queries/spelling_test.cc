@@ -55,8 +55,7 @@ constexpr Spelling kSpellings[] = {
     {kTwoEndedLoop, 300, "MATCH p = (:Card {id: 'c5'})-[*3]-(:Card {id: 'c9'}) RETURN p"},
     {kTwoEndedLoop, 300,
      "MATCH p = (:Card {id: 'c5'})-[*..3]-(:Card {id: 'c9'}) WHERE none(n IN nodes(p) WHERE "
-     "toString(n.id) = "
-     "'c8') RETURN length(p), count(*)"},
+     "toString(n.id) = 'c8') RETURN length(p), count(*)"},
     {kTwoEndedLoop, 2,
      "MATCH p = (:Card {id: 'c5'})-[:LINKED*..200]-(:Card {id: 'absent'}) RETURN count(p)"},
     {kElementIdStart, 2, "MATCH (n) WHERE elementId(n) = $element RETURN n.id"},
@@ -75,7 +74,8 @@ constexpr Spelling kSpellings[] = {
      "d.id ORDER BY d.id"},
     {kOrToIn, 12, "MATCH (c:Card) WITH c WHERE c.tier = $three OR c.tier = $three + 1 RETURN c.id"},
     {kMatchMerge, 30,
-     "UNWIND ['c5', 'c9'] AS i MATCH (a)-->(b) MATCH (b)-->(c {id: i}) WHERE c <> a RETURN a.id"},
+     "UNWIND ['c5', 'c9'] AS i MATCH (a)-->(b) MATCH (b)-->(c:Card {id: i}) WHERE c <> a RETURN "
+     "a.id"},
     {kPredicateMove, 10,
      "UNWIND ['c5', 'c9'] AS i MATCH (a)-[:LINKED]->(b) WITH * WHERE b.id = i RETURN a.id"},
     {kCountBound, 102,
