@@ -1,13 +1,13 @@
-// `import`: validates CSV files, then loads them as a stream that is named after their contents.
-
+// `import`: validates CSV files, then loads them as a stream that is named after their contents:
+// with a bulk load if they are large and the cluster is empty, otherwise through the log.
 #include <atomic>
 
+#include "base/text.h"
 #include "cli/commands.h"
 #include "cli/import_options.h"
 #include "model/schema_json.h"
 #include "tools/event_sender.h"
-#include "tools/import/import_files.h"
-#include "tools/import/import_streams.h"
+#include "tools/import/bulk_import.h"
 #include "tools/import/prefix_check.h"
 #include "tools/progress_bar.h"
 
@@ -22,6 +22,14 @@ struct ImportOptions {
   bool is_forced = false;
   bool has_new_rows = false;
   bool is_dry_run = false;
+  bool is_abort = false;
+  bool is_online = false;
+  std::uint32_t wait_seconds = kDefaultWaitSeconds;
+  std::optional<std::size_t> run;
+  Shard shard;
+  const CLI::Option* shard_count_option = nullptr;
+
+  bool is_sharded() const { return shard_count_option->count() > 0; }
 };
 
 Acknowledgement load_events(const ImportOptions& options, const ImportFiles& files,
@@ -48,44 +56,106 @@ Acknowledgement load_events(const ImportOptions& options, const ImportFiles& fil
   return acknowledgement;
 }
 
+// A gateway of 0.2.1 refuses include_layout. The schema of its cluster has no layout.
+std::string fetch_schema_json(ApiClient& client, Duration retry_duration) {
+  const Result<std::string> reply =
+      client.send_with_retries({"GET", "/v1/schema?include_layout=true"}, retry_duration);
+  if (reply || reply.get_error().code != ErrorCode::kInvalidRequest) return get_or_throw(reply);
+  return get_or_throw(client.send_with_retries({"GET", "/v1/schema"}, retry_duration));
+}
+
+struct ImportResult {
+  Epoch epoch;
+  std::uint64_t resumed_row_count = 0;
+};
+
+ImportResult import_in_bulk(const ImportOptions& options, BulkImport& bulk_import) {
+  const Result<Epoch> epoch = catch_error([&] { return bulk_import.load_rows(); });
+  if (epoch) return {*epoch};
+  if (options.is_sharded() && epoch.get_error().code == ErrorCode::kSequenceConflict) {
+    throw_error(
+        ErrorCode::kSequenceConflict,
+        "{}\nThese files are not imported: the load has other rows for a shard, or has lost some. "
+        "Unless it is complete, discard it with `epochgraph import --abort`.",
+        epoch.get_error().message);
+  }
+  throw_error(epoch.get_error().code,
+              "{}\nThe import is incomplete; run the same command again to complete it, or "
+              "discard it with `epochgraph import --abort`.",
+              epoch.get_error().message);
+}
+
+// Returns nullopt if a shard has loaded the files.
+std::optional<ImportResult> import_through_log(const ImportOptions& options,
+                                               const ImportFiles& files,
+                                               const ImportIdentity& identity, ApiClient& client) {
+  const ImportStreams streams(fetch_accepted_seqs(client, options.retry_seconds * 1s));
+  if (!options.is_forced) streams.refuse_live_streams();
+  if (files.has_derived_ids() && !options.has_new_rows) streams.refuse_earlier_releases();
+  const ImportStreams::Choice choice = streams.choose_run(identity, options.run);
+  const bool is_loaded_by_shard = is_shard_record(choice.stream);
+  const std::uint64_t accepted_seq =
+      is_loaded_by_shard ? identity.row_count : streams.get_accepted_seq(choice.stream);
+  if (identity.summed_property && accepted_seq >= identity.row_count && !options.run) {
+    fmt::print(
+        stderr,
+        "note: these files are already imported; pass --run {} to add them to the sum {} again\n",
+        choice.run + 1, quote_text(*identity.summed_property));
+  }
+  if (is_loaded_by_shard) return std::nullopt;
+  verify_accepted_rows(options.client, files, choice.stream, accepted_seq,
+                       options.retry_seconds * 1s);
+  if (accepted_seq > 0) {
+    fmt::print(stderr, "Resuming: {} of {} rows are already loaded.\n", accepted_seq,
+               identity.row_count);
+  }
+  const Result<Acknowledgement> result =
+      catch_error([&] { return load_events(options, files, choice.stream, accepted_seq); });
+  if (result) return ImportResult{Epoch(result->epoch), accepted_seq};
+  throw_error(result.get_error().code,
+              "{}\nThe import is incomplete; run the same command again to complete it.",
+              result.get_error().message);
+}
+
 void import_files(const ImportOptions& options) {
   const auto start_time = std::chrono::steady_clock::now();
   const Duration retry_duration = options.retry_seconds * 1s;
+  parse_arguments([&] { options.shard.validate_index(); });
+  const BulkLoadOptions load_options{options.client, options.shard, options.thread_count,
+                                     retry_duration, options.wait_seconds * 1s};
+  if (options.is_abort) {
+    if (BulkLoad load(load_options); load.fetch_status().phase != LoadPhase::kNone)
+      load.abort_load();
+    fmt::print("No bulk import is in progress; the rows of an incomplete one are discarded.\n");
+    return;
+  }
   const CsvOptions csv = parse_arguments([&] { return resolve_csv_options(options.files); });
   const std::vector<ImportSource> sources =
       parse_arguments([&] { return parse_import_sources(options.files); });
   ApiClient client(options.client);
-  const Schema schema = get_or_throw(parse_schema_json(
-      get_or_throw(client.send_with_retries({"GET", "/v1/schema"}, retry_duration))));
+  const Schema schema = get_or_throw(parse_schema_json(fetch_schema_json(client, retry_duration)));
   ImportFiles files(sources, schema, csv, options.thread_count);
   files.validate_rows();
-  if (options.is_dry_run || files.get_row_count() == 0) {
+  if (options.is_dry_run || (files.get_row_count() == 0 && !options.is_sharded())) {
     fmt::print("Validated {} rows; nothing was loaded.\n", files.get_row_count());
     return;
   }
 
-  ImportStreams streams(client, retry_duration);
-  if (!options.is_forced) streams.refuse_live_streams();
-  if (files.has_derived_ids() && !options.has_new_rows) streams.refuse_earlier_releases();
-  const std::string stream = streams.choose_stream(files);
-  const std::uint64_t accepted_seq = streams.get_accepted_seq(stream);
-  verify_accepted_rows(options.client, files, stream, accepted_seq, retry_duration);
-  if (accepted_seq > 0) {
-    fmt::print(stderr, "Resuming: {} of {} rows are already loaded.\n", accepted_seq,
-               files.get_row_count());
-  }
-  const Result<Acknowledgement> result =
-      catch_error([&] { return load_events(options, files, stream, accepted_seq); });
-  if (!result) {
-    throw_error(result.get_error().code,
-                "{}\nThe import is incomplete; run the same command again to complete it.",
-                result.get_error().message);
-  }
+  const ImportIdentity identity{files.compute_fingerprint(), files.get_row_count(),
+                                schema.destructive_change_count, files.find_summed_property()};
+  BulkImport bulk_import(load_options, options.is_sharded(), files, identity, client);
+  const std::optional<ImportResult> result =
+      bulk_import.begin_import(options.is_online || options.run > 1)
+          ? import_in_bulk(options, bulk_import)
+          : import_through_log(options, files, identity, client);
+  if (!result)
+    return fmt::print("A sharded import has loaded these {} rows.\n", files.get_row_count());
   const double seconds =
       std::chrono::duration<double>(std::chrono::steady_clock::now() - start_time).count();
   fmt::print("Imported {} rows in {:.1f} s ({:.0f} rows/s), visible from epoch {}.\n",
              files.get_row_count(), seconds,
-             static_cast<double>(files.get_row_count() - accepted_seq) / seconds, result->epoch);
+             static_cast<double>(files.get_row_count() - result->resumed_row_count) / seconds,
+             result->epoch);
 }
 
 }  // namespace
@@ -102,10 +172,26 @@ void add_import_command(CLI::App& app) {
                    "With --id-from: the graph has none of these rows under row numbers");
   add_thread_option(command, options.thread_count, "Blocks in flight");
   add_retry_option(command, options.retry_seconds);
+  add_wait_option(command, options.wait_seconds);
+  options.shard_count_option = add_shard_options(command, options.shard);
+  command
+      .add_flag("--online", options.is_online,
+                "Load through the log, so that the cluster keeps serving")
+      ->excludes("--shard-count");
+  command
+      .add_option("--run", options.run,
+                  "Load the same files for the Nth time, adding to sums again")
+      ->type_name("N")
+      ->check(CLI::Range(1, INT32_MAX).description(""))
+      ->excludes("--shard-count");
+  command.add_flag("--abort", options.is_abort, "Discard an incomplete bulk import")
+      ->excludes("--dry-run");
   command.footer(
       "Other columns are properties. FILE may be in gzip, or a directory of part files.\n"
       "All files are validated before anything is loaded.\n"
-      "An interrupted import resumes when it is run again.\n\n"
+      "An interrupted import resumes when it is run again.\n"
+      "An empty cluster takes a large import as a bulk load, and serves nothing until it ends.\n"
+      "With --shard-count, each process gives its own files to one such load.\n\n"
       "Example:\n"
       "  epochgraph import --nodes Account=accounts.csv --edges "
       "SENT:Account:Account=transfers.csv.gz");

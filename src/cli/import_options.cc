@@ -4,6 +4,7 @@
 #include <iconv.h>
 
 #include "base/text.h"
+#include "tools/location.h"
 #include "tools/usage_error.h"
 
 namespace epochgraph {
@@ -125,6 +126,7 @@ std::vector<ImportSource> parse_import_sources(const ImportFileOptions& options)
       throw_error(kInvalid, "{}, not {}", usage, quote_text(argument));
     }
     names.resize(3);
+    check_local_path(argument.substr(names_size + 1));
     sources.push_back({argument.substr(names_size + 1), names[0], names[1], names[2]});
   };
   for (const std::string& argument : options.node_arguments)

@@ -222,11 +222,9 @@ void export_section(const Snapshot& snapshot, PartitionId partition, ExportSecti
     const std::string bytes = exporter.encode_page();
     const ExportPage page = get_or_throw(decode_from_string<ExportPage>(bytes));
     file.append_page(page);
-    manifest.extension.continued_entry_counts[static_cast<std::size_t>(section)] +=
-        page.continued_entry_count;
     cursor = page.next_cursor;
   } while (!cursor.empty());
-  manifest.files.push_back(file.commit_file());
+  manifest.add_file(file.commit_file());
 }
 
 void export_partitions(RecoveryPlan& plan, const std::string& directory, BackupManifest& manifest) {
@@ -244,7 +242,6 @@ void export_partitions(RecoveryPlan& plan, const std::string& directory, BackupM
     progress.add_progress(1, manifest.count_entries() - previous_count);
   }
   manifest.epoch_time = format_timestamp(timestamp);
-  std::ranges::stable_sort(manifest.files, {}, &BackupFileSummary::section);
 }
 
 void recover_backup(const RecoverOptions& options) {

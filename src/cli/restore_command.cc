@@ -1,8 +1,8 @@
 // `restore`: loads a backup into an empty cluster, as a stream that is named after the backup.
-// Each step is idempotent, so a later run resumes an interrupted one.
+// Each step is idempotent, so a later run resumes an interrupted one. Of several shards, each loads
+// the files of its partitions, and shard 0 also performs the steps before and after the load.
 #include <xxhash.h>
 
-#include <atomic>
 #include <map>
 #include <span>
 #include <thread>
@@ -15,9 +15,9 @@
 #include "sequencer/admission/stream_state.h"
 #include "tools/backup/backup_contents.h"
 #include "tools/backup/backup_snapshot.h"
+#include "tools/backup/graph_restorer.h"
 #include "tools/event_sender.h"
 #include "tools/json_document.h"
-#include "tools/progress_bar.h"
 
 namespace epochgraph {
 namespace {
@@ -32,6 +32,13 @@ struct RestoreOptions {
   std::string directory;
   std::size_t thread_count = get_default_sender_count();
   std::uint32_t retry_seconds = 60;
+  std::uint32_t wait_seconds = kDefaultWaitSeconds;
+  Shard shard;
+  bool is_abort = false;
+
+  BulkLoadOptions get_load_options() const {
+    return {client, shard, thread_count, retry_seconds * 1s, wait_seconds * 1s, "/v1/restore/load"};
+  }
 };
 
 // The clock in microseconds plus a constant, so that a later restore has higher epochs whichever
@@ -63,15 +70,19 @@ class Restore {
         client_(options.client),
         manifest_(read_backup_manifest(options.directory)),
         stream_(get_stream_name(manifest_)),
-        first_epoch_(choose_first_epoch(manifest_)) {}
+        first_epoch_(choose_first_epoch(manifest_)),
+        graph_(options.get_load_options(), stream_) {}
 
   const BackupManifest& get_manifest() const { return manifest_; }
 
   // Returns a closed epoch that has the whole backup.
   Epoch run_steps() {
     const RestoreStatus status = fetch_restore_status(client_, retry_duration_);
+    if (options_.shard.count > 1) require_fourth_version("--shard-count");
+    if (manifest_.uses_fourth_version_features()) require_fourth_version("this backup");
     const bool is_resumed = has_own_record(status);
     if (is_resumed && status.is_complete) check_positions_are_unchanged();
+    if (options_.shard.index > 0) return run_other_shard();
     if (is_resumed) {
       fmt::print(stderr, "{}\n",
                  status.is_complete ? "This backup has already been restored."
@@ -80,8 +91,10 @@ class Restore {
     // Before the verification, which takes long: the empty graph must not look like the result.
     const bool is_registered = (!is_resumed || !status.is_complete) && begin_restore(false);
     std::optional<BackupContents> contents;
-    const Status verification = catch_error(
-        [&] { contents.emplace(options_.directory, manifest_, options_.thread_count); });
+    const Status verification = catch_error([&] {
+      contents.emplace(options_.directory, manifest_, options_.thread_count, options_.shard);
+      if (contents->has_suppressions()) require_fourth_version("a backup with suppressed ids");
+    });
     if (!verification && is_registered) {
       (void)send_conditional_write(
           {"DELETE", "/v1/restore", fmt::format("{}/{}", stream_, first_epoch_)});
@@ -89,15 +102,49 @@ class Restore {
     get_or_throw(verification);
     if (!has_own_record(fetch_restore_status(client_, retry_duration_))) begin_restore(true);
 
-    const Result<Epoch> epoch = catch_error([&] { return load_backup(*contents); });
-    if (epoch) return *epoch;
-    if (epoch.get_error().code == ErrorCode::kInvalidSchema) return get_or_throw(epoch);
+    return run_resumable_steps([&] { return load_backup(*contents); });
+  }
+
+ private:
+  static Epoch run_resumable_steps(absl::FunctionRef<Epoch()> run_steps) {
+    const Result<Epoch> epoch = catch_error([&] { return run_steps(); });
+    if (epoch || epoch.get_error().code == ErrorCode::kInvalidSchema) return get_or_throw(epoch);
     throw_error(epoch.get_error().code,
                 "{}\nThe restore is incomplete; run the same command again to resume it.",
                 epoch.get_error().message);
   }
 
- private:
+  Epoch run_other_shard() {
+    const auto is_complete = [&] {
+      const RestoreStatus status = fetch_restore_status(client_, retry_duration_);
+      if (!status.record || has_own_record(status)) return status.is_complete;
+      throw_error(ErrorCode::kInvalidRequest,
+                  "the cluster has the restore of another backup than {}", options_.directory);
+    };
+    const BackupContents contents(options_.directory, manifest_, options_.thread_count,
+                                  options_.shard);
+    return run_resumable_steps([&] {
+      ProgressWait wait(options_.wait_seconds * 1s);
+      while (!is_complete() && !graph_.has_bulk_load())
+        wait.sleep_until_next_poll("shard 0 to begin the load");
+      if (!is_complete()) {
+        const Status status = catch_error([&] { graph_.load_graph(contents); });
+        if (!status && !is_complete()) get_or_throw(status);
+      }
+      while (!is_complete()) wait.sleep_until_next_poll("shard 0 to complete the restore");
+      return post_command("completion", RestoreCompletion{stream_, graph_.fetch_position()});
+    });
+  }
+
+  void require_fourth_version(std::string_view subject) {
+    const ClusterVersion version = fetch_cluster_version(client_, retry_duration_);
+    if (version >= kFourthClusterVersion) return;
+    throw_error(
+        ErrorCode::kInvalidRequest,
+        "{} needs cluster version {}, but the cluster has version {}; upgrade all its nodes",
+        subject, kFourthClusterVersion, version);
+  }
+
   bool has_own_record(const RestoreStatus& status) const {
     return status.record && status.record->stream == stream_;
   }
@@ -122,7 +169,7 @@ class Restore {
     if (!has_own_record(status)) {
       throw_error(ErrorCode::kInvalidRequest, "this restore was cancelled or replaced by another");
     }
-    RestoreCompletion completion{stream_, contents.get_record_count(), manifest_.sources};
+    RestoreCompletion completion{.stream = stream_, .sources = manifest_.sources};
     // The gateway then takes the definitions from the metadata; together they may exceed a request.
     if (!manifest_.extension.source_metadata.empty()) {
       for (SavedSource& source : completion.sources) source.definition_json.clear();
@@ -130,7 +177,8 @@ class Restore {
     const auto complete_restore = [&] { return post_command("completion", completion); };
     if (!status.is_complete) {
       const Result<Epoch> epoch = catch_error([&] {
-        load_graph(contents, status.record->gaps.back().first_epoch);
+        if (!graph_.has_bulk_load()) prepare_cluster(status.record->gaps.back().first_epoch);
+        completion.last_seq = graph_.load_graph(contents);
         restore_streams();
         restore_source_metadata();
         return complete_restore();
@@ -142,6 +190,7 @@ class Restore {
       const RestoreStatus current = fetch_restore_status(client_, retry_duration_);
       if (!has_own_record(current) || !current.is_complete) return get_or_throw(epoch);
     }
+    completion.last_seq = graph_.fetch_position();
     return complete_restore();
   }
 
@@ -176,6 +225,7 @@ class Restore {
 
   // A restore that began on 0.2.0 did not protect the schema, by whose ids records are stored.
   void check_schema() {
+    if (manifest_.uses_fourth_version_features()) return;
     const Schema schema = get_or_throw(parse_schema_json(
         get_or_throw(client_.send_with_retries({"GET", "/v1/schema"}, retry_duration_))));
     if (schema == get_or_throw(parse_schema_json(manifest_.schema_json))) return;
@@ -204,67 +254,18 @@ class Restore {
     return true;
   }
 
-  void load_graph(const BackupContents& contents, Epoch first_epoch) {
-    const JsonDocument positions(get_or_throw(
-        client_.send_with_retries({"GET", "/v1/streams/" + stream_}, retry_duration_)));
-    const std::uint64_t accepted_seq = positions["accepted_seq"].get_uint64();
-    if (accepted_seq == 0) {
+  void prepare_cluster(Epoch first_epoch) {
+    if (graph_.fetch_position() == 0) {
       get_or_throw(
           client_.send_with_retries({"PUT", "/v1/schema", manifest_.schema_json}, retry_duration_));
     }
     // Also with loaded records: a restore that began on 0.1.0 has only now recorded `first_epoch`.
     advance_positions({first_epoch});
     check_schema();
-    std::vector<ApiClient> clients;
-    for (std::size_t index = 0; index < options_.thread_count; ++index) {
-      clients.emplace_back(options_.client, index).mark_urls_as_verified();
-    }
-    const std::uint64_t record_count = contents.get_record_count();
-    ProgressBar progress("Loading", record_count - std::min(accepted_seq, record_count));
-    std::atomic<bool> has_failed = false;
-    contents.produce_records(
-        accepted_seq + 1, [&](std::size_t thread_index, const BackupRecords& block) {
-          get_or_throw(send_after_predecessors(retry_duration_, has_failed, [&] {
-            return send_records(clients[thread_index], block);
-          }));
-          progress.add_progress(block.record_count, block.record_count);
-        });
-  }
-
-  // Halves `block` until it fits the gateway's max_request_bytes, and the memory that remains.
-  Status send_records(ApiClient& client, const BackupRecords& block) const {
-    const Result<std::string> reply = client.send_with_retries(
-        {.method = "POST",
-         .target = "/v1/restore/records",
-         .body = encode_to_string(RestoreBatch{stream_, block.first_seq, block.records}),
-         .is_divisible = block.record_count > 1},
-        retry_duration_);
-    if (reply) return {};
-    if (reply.get_error().code != ErrorCode::kRequestTooLarge || block.record_count == 1) {
-      return reply.get_error();
-    }
-    const std::uint64_t head_count = block.record_count / 2;
-    ByteReader reader(block.records);
-    for (std::uint64_t index = 0; index < head_count; ++index) reader.read_string();
-    const std::string_view tail = reader.get_remaining();
-    const std::string_view head = block.records.substr(0, block.records.size() - tail.size());
-    RETURN_IF_ERROR(send_records(client, {block.first_seq, head_count, head}));
-    return send_records(client,
-                        {block.first_seq + head_count, block.record_count - head_count, tail});
-  }
-
-  // The leader may be of an older release, which refuses a state in a newer format.
-  ClusterVersion fetch_cluster_version() {
-    const JsonDocument status(
-        get_or_throw(client_.send_with_retries({"GET", "/v1/status"}, retry_duration_)));
-    std::uint64_t version = 0;
-    return status["cluster_version"].get(version) == simdjson::SUCCESS
-               ? static_cast<ClusterVersion>(version)
-               : kFirstClusterVersion;
   }
 
   void restore_streams() {
-    const ClusterVersion version = fetch_cluster_version();
+    const ClusterVersion version = fetch_cluster_version(client_, retry_duration_);
     AdvancePositions command;
     std::size_t byte_count = 0;
     for (const BackupStream& saved : manifest_.streams) {
@@ -337,9 +338,25 @@ class Restore {
   const std::string stream_;
   // Also identifies this run. An earlier run's record keeps its own first epoch.
   const Epoch first_epoch_;
+  GraphRestorer graph_;
 };
 
+void abort_restore(const RestoreOptions& options) {
+  const Duration retry_duration = options.retry_seconds * 1s;
+  ApiClient client(options.client);
+  const RestoreStatus status = fetch_restore_status(client, retry_duration);
+  if (!status.record) return fmt::print("No restore is in progress.\n");
+  if (BulkLoad load(options.get_load_options());
+      load.fetch_status().stream == status.record->stream)
+    load.abort_load();
+  get_or_throw(client.send_with_retries({"DELETE", "/v1/restore"}, retry_duration));
+  fmt::print("The incomplete restore is discarded.\n");
+}
+
 void restore_backup(const RestoreOptions& options) {
+  parse_arguments([&] { options.shard.validate_index(); });
+  if (options.is_abort) return abort_restore(options);
+  if (options.directory.empty()) throw CLI::RequiredError("--from");
   const auto start_time = std::chrono::steady_clock::now();
   Restore restore(options);
   const Epoch epoch = restore.run_steps();
@@ -357,9 +374,12 @@ void restore_backup(const RestoreOptions& options) {
 void add_restore_command(CLI::App& app) {
   CLI::App& command = *app.add_subcommand("restore", "Load a backup into an empty cluster");
   RestoreOptions& options = bind_command(command, restore_backup);
-  command.add_option("--from", options.directory, "The backup")->type_name("DIR")->required();
+  command.add_option("--from", options.directory, "The backup")->type_name("DIR");
+  command.add_flag("--abort", options.is_abort, "Discard an incomplete restore");
+  add_shard_options(command, options.shard);
   add_thread_option(command, options.thread_count, "Requests in flight");
   add_retry_option(command, options.retry_seconds);
+  add_wait_option(command, options.wait_seconds);
   add_client_options(command, options.client);
 }
 

@@ -4,14 +4,14 @@ import json
 import re
 import shutil
 import signal
-import subprocess
 import time
 from pathlib import Path
 
 import pytest
 from harness.checked_load import STREAM, CheckedLoad
 from harness.client import wait_until
-from harness.cluster import BINARY, run_command
+from harness.cluster import run_command
+from harness.commands import start_command
 from harness.events import delete_node, upsert_edge, upsert_node
 from harness.holding_proxy import HoldingProxy
 from harness.kafka_mock import MockKafka
@@ -43,10 +43,6 @@ def load_star_graph(client, edge_count: int) -> list:
             events.append(upsert_edge("USES", *endpoints, str(index), weight=index))
         client.append_events(events)
     return [[edge_count, sum(range(edge_count))]]
-
-
-def start_command(*arguments) -> subprocess.Popen:
-    return subprocess.Popen([BINARY, *map(str, arguments)], stdout=subprocess.PIPE, text=True)
 
 
 @pytest.fixture(scope="module")
@@ -157,8 +153,13 @@ def assert_restore_blocks_clients(cluster) -> None:
 
 @pytest.mark.parametrize(
     "target_text, passed_count",
-    [("/v1/restore", 1), ("/v1/restore/records", 1), ("/v1/restore/positions", 1)],
-    ids=["before_verification", "while_loading", "before_completion"],
+    [
+        ("/v1/restore", 1),
+        ("/v1/restore/load/runs", 1),
+        ("/v1/restore/load/commit", 0),
+        ("/v1/restore/positions", 1),
+    ],
+    ids=["before_verification", "while_loading", "while_building", "before_completion"],
 )
 def test_killed_restore_serves_nothing_until_resumed(
     start_cluster, small_backup, tmp_path, target_text, passed_count

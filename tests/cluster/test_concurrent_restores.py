@@ -101,7 +101,7 @@ def test_both_runs_with_one_backup_succeed(start_cluster, backups):
     cluster = start_cluster(**LAYOUT)
     arguments = ["restore", "--from", backups / "intact", "--url"]
     with (
-        HoldingProxy(cluster.create_client().address, "/v1/restore/records", 0) as proxy,
+        HoldingProxy(cluster.create_client().address, "/v1/restore/load/runs", 0) as proxy,
         subprocess.Popen([BINARY, *arguments, proxy.url]) as restore,
     ):
         try:

@@ -107,7 +107,7 @@ def test_restore_with_restarts_and_live_producers_loses_nothing(start_cluster, b
         run_producer(address, "flags", updates) as has_update,
         run_producer(address, "accounts", BACKUP_EVENTS[:-1]) as has_replay,
     ):
-        for target, passed_count in [("/v1/restore/records", 0), ("/v1/restore/positions", 0)]:
+        for target, passed_count in [("/v1/restore/load/runs", 0), ("/v1/restore/positions", 0)]:
             cluster.signal_nodes([node["id"] for node in cluster.get_nodes()], signal.SIGKILL)
             cluster.start_nodes()
             interrupt_restore(cluster, backup_directory, target, passed_count)

@@ -49,7 +49,7 @@ def begin_restore(injector: FaultInjector) -> None:
 def finish_restore(injector: FaultInjector) -> None:
     """Kills all nodes, and `restore`, before and after the graph is loaded."""
     cluster = injector.cluster
-    for target in ("/v1/restore/records", "/v1/restore/positions"):
+    for target in ("/v1/restore/load/runs", "/v1/restore/positions"):
         time.sleep(2)
         injector.restart_nodes(list(injector.nodes), 0.2)
         cluster.wait_until_healthy()

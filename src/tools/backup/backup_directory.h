@@ -10,6 +10,17 @@
 namespace epochgraph {
 
 inline constexpr std::string_view kManifestName = "manifest";
+// See backup_shards.h.
+inline constexpr std::string_view kSnapshotName = "snapshot";
+inline constexpr std::string_view kShardManifestPrefix = "shard-";
+
+// True for the files that a backup writes before its manifest, the lock file included.
+bool is_unfinished_backup_file(std::string_view name);
+
+// Locks the partitions `indexes` of the backup in `path`, or all of it if there are none, until the
+// result is closed. Fails if another process has locked one of them.
+FileDescriptor lock_backup_directory(const std::string& path,
+                                     const std::vector<std::uint32_t>& indexes = {});
 
 class BackupDirectory {
  public:
@@ -19,7 +30,7 @@ class BackupDirectory {
 
   // Call before writing. Fails if a backup was completed just before the lock was taken.
   void remove_unfinished_files() const;
-  // Call once the manifest is written, which keeps every later backup out.
+  // Call once the manifest or the snapshot is written, which keeps every later backup out.
   void remove_lock_file() const;
 
  private:

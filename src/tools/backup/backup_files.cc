@@ -6,17 +6,23 @@
 
 #include <algorithm>
 
+#include "api/kafka/source_records.h"
 #include "base/codec.h"
 #include "base/json_writer.h"
 #include "format/stored_stream_state.h"
+#include "model/record.h"
+#include "model/schema_change.h"
+#include "model/schema_json.h"
+#include "rpc/recovery_record.h"
 #include "tools/backup/backup_directory.h"
+#include "tools/backup/backup_shards.h"
 #include "tools/recovery/recovery_notes.h"
 
 namespace epochgraph {
 namespace {
 
-constexpr FileFormat kManifestFormat{"EGBACKUP", 1};
-constexpr FileFormat kSourceManifestFormat{"EGBACKUP", 2};
+constexpr std::string_view kManifestMagic = "EGBACKUP";
+constexpr std::uint32_t kNewestManifestVersion = 3;
 constexpr FileFormat kDataFormat{"EGEXPORT", 1};
 
 std::string get_manifest_path(const std::string& directory) {
@@ -32,6 +38,17 @@ void add_to_summary(const StoredPage& page, std::string_view chunk, BackupFileSu
   summary.entry_count += page.entry_count;
   summary.byte_count += chunk.size();
   summary.content_hash = XXH3_64bits_withSeed(chunk.data(), chunk.size(), summary.content_hash);
+}
+
+bool contains_suppression(std::string_view node_entries) {
+  Record record;
+  for (ByteReader reader(node_entries); !reader.is_at_end();) {
+    NodeKey().decode(reader);
+    if (!decode_record(reader.read_string(), record))
+      throw_error(ErrorCode::kDataLoss, "an exported page of nodes is malformed");
+    if (record.operation != Operation::kUpsertNode) return true;
+  }
+  return false;
 }
 
 }  // namespace
@@ -54,6 +71,34 @@ void ManifestExtension::decode(ByteReader& reader) {
   if (!reader.is_at_end()) decode_value(reader, stream_epoch.emplace());
 }
 
+void BackupManifest::add_file(const WrittenFile& file) {
+  const auto get_order = [](const BackupFileSummary& summary) {
+    return std::pair(summary.section, summary.partition);
+  };
+  files.insert(std::ranges::upper_bound(files, get_order(file.summary), {}, get_order),
+               file.summary);
+  extension.continued_entry_counts[file.summary.section == ExportSection::kNodes ? 0 : 1] +=
+      file.continued_entry_count;
+  extension.has_suppressions |= file.has_suppressions;
+}
+
+std::uint32_t BackupManifest::get_format_version() const {
+  format::FormatVersion state_version = 1;
+  for (const BackupStream& saved : streams) {
+    ByteReader reader(saved.state);
+    state_version = std::max(
+        state_version, format::read_format_version(reader, format::StoredStreamState::kVersion));
+  }
+  const bool has_recovery_record = std::ranges::any_of(
+      extension.source_metadata,
+      [](const MetadataUpdate& entry) { return entry.key.starts_with(kRecoveryPrefix); });
+  if (state_version >= 4 || has_recovery_record || extension.has_suppressions ||
+      uses_fourth_version_features()) {
+    return 3;
+  }
+  return state_version == 3 || !extension.source_metadata.empty() || extension.stream_epoch ? 2 : 1;
+}
+
 std::uint64_t BackupManifest::count_entries(ExportSection section) const {
   std::uint64_t count = 0;
   for (const BackupFileSummary& file : files)
@@ -65,11 +110,13 @@ std::uint64_t BackupManifest::count_entries() const {
   return count_entries(ExportSection::kNodes) + count_entries(ExportSection::kEdges);
 }
 
-bool BackupManifest::has_block_checksums() const {
-  return std::ranges::any_of(streams, [](const BackupStream& saved) {
-    ByteReader reader(saved.state);
-    return format::read_format_version(reader, format::StoredStreamState::kVersion) >= 3;
-  });
+bool BackupManifest::uses_fourth_version_features() const {
+  const auto is_new_entry = [](const MetadataUpdate& entry) {
+    if (!entry.key.starts_with(make_definition_key(""))) return entry.key == kUnprovenPositionsKey;
+    return !get_or_throw(decode_definition(entry.value.value_or(""))).is_legacy;
+  };
+  return has_rules_or_drops(get_or_throw(parse_schema_json(schema_json))) ||
+         std::ranges::any_of(extension.source_metadata, is_new_entry);
 }
 
 std::string BackupManifest::format_summary() const {
@@ -104,23 +151,22 @@ std::string BackupManifest::format_sources() const {
 
 void write_backup_manifest(const std::string& directory, const BackupManifest& manifest) {
   PosixFileSystem file_system;
-  // With version 2, the commands of 0.2.0 refuse the backup before they change a cluster.
-  const FileFormat format = manifest.extension.source_metadata.empty() &&
-                                    !manifest.extension.stream_epoch &&
-                                    !manifest.has_block_checksums()
-                                ? kManifestFormat
-                                : kSourceManifestFormat;
-  get_or_throw(write_checked_file(file_system, get_manifest_path(directory), format,
+  get_or_throw(write_checked_file(file_system, get_manifest_path(directory),
+                                  {kManifestMagic, manifest.get_format_version()},
                                   encode_to_string(manifest)));
 }
 
 BackupManifest read_backup_manifest(const std::string& directory) {
   PosixFileSystem file_system;
   const std::string path = get_manifest_path(directory);
-  Result<std::string> bytes = read_checked_file(file_system, path, kManifestFormat);
-  if (!bytes && bytes.get_error().code == ErrorCode::kIoError)
-    bytes = read_checked_file(file_system, path, kSourceManifestFormat);
+  std::uint32_t version = 1;
+  Result<std::string> bytes = read_checked_file(file_system, path, {kManifestMagic, version});
+  while (!bytes && bytes.get_error().code == ErrorCode::kIoError &&
+         version < kNewestManifestVersion)
+    bytes = read_checked_file(file_system, path, {kManifestMagic, ++version});
   if (!bytes && bytes.get_error().code == ErrorCode::kNotFound) {
+    if (std::optional<BackupManifest> manifest = merge_shard_manifests(directory))
+      return *std::move(manifest);
     throw_error(ErrorCode::kNotFound, "{} has no manifest: it is no backup, or an unfinished one",
                 directory);
   }
@@ -141,9 +187,9 @@ std::string StoredPage::decompress_entries() const {
 
 BackupFileWriter::BackupFileWriter(const std::string& directory, ExportSection section,
                                    PartitionId partition)
-    : summary_{section, partition},
+    : written_{{section, partition}},
       file_(get_or_throw(ChunkFileWriter::create_file(
-          file_system_, get_data_path(directory, summary_), kDataFormat))) {}
+          file_system_, get_data_path(directory, written_.summary), kDataFormat))) {}
 
 void BackupFileWriter::append_page(const ExportPage& page) {
   if (page.entry_count == 0) return;
@@ -154,13 +200,16 @@ void BackupFileWriter::append_page(const ExportPage& page) {
   compressed.resize(LZ4_compress_default(page.entries.data(), compressed.data(), size,
                                          static_cast<int>(compressed.size())));
   const std::string chunk = encode_to_string(stored);
-  add_to_summary(stored, chunk, summary_);
+  add_to_summary(stored, chunk, written_.summary);
+  written_.continued_entry_count += page.continued_entry_count;
+  if (written_.summary.section == ExportSection::kNodes && page.continued_entry_count > 0)
+    written_.has_suppressions = written_.has_suppressions || contains_suppression(page.entries);
   get_or_throw(file_->append_chunk(chunk));
 }
 
-BackupFileSummary BackupFileWriter::commit_file() {
+WrittenFile BackupFileWriter::commit_file() {
   get_or_throw(file_->commit_file());
-  return summary_;
+  return written_;
 }
 
 BackupFileReader::BackupFileReader(const std::string& directory,

@@ -28,6 +28,13 @@ struct BackupFileSummary {
   bool operator==(const BackupFileSummary&) const = default;
 };
 
+// What a manifest records of one file.
+struct WrittenFile {
+  BackupFileSummary summary;
+  std::uint64_t continued_entry_count = 0;
+  bool has_suppressions = false;
+};
+
 // The stored form of a SavedStream.
 struct BackupStream {
   std::string stream;
@@ -40,13 +47,15 @@ struct BackupStream {
 struct ManifestExtension {
   // The epochs that restores into the backed-up cluster and its predecessors have lost.
   std::vector<EpochGap> gaps;
-  // For each section, the entries that continue a large node or edge.
+  // For each section, the entries that continue a large node or edge, or are suppressions.
   std::array<std::uint64_t, 2> continued_entry_counts{};
   // The metadata of all sources, also deleted ones. Not empty only in format version 2.
   std::vector<MetadataUpdate> source_metadata;
   // Set by `backup recover` if the streams and sources are from an earlier epoch than the graph.
   // Epoch 0 if no sequencer had a state. Present only in format version 2.
   std::optional<Epoch> stream_epoch;
+  // Set by add_file, for the format version. Not encoded.
+  bool has_suppressions = false;
 
   void encode(ByteWriter& writer) const;
   void decode(ByteReader& reader);
@@ -61,10 +70,15 @@ struct BackupManifest {
   std::vector<SavedSource> sources;
   ManifestExtension extension;
 
+  void add_file(const WrittenFile& file);
+  // The lowest that has all contents, so that older commands read whatever they can restore, and
+  // refuse the rest before they change a cluster.
+  std::uint32_t get_format_version() const;
   std::uint64_t count_entries(ExportSection section) const;
   std::uint64_t count_entries() const;
-  // True if the state of a stream has format version 3 or later, which 0.2.0 does not read.
-  bool has_block_checksums() const;
+  // Whether the schema, a source or an unproven position needs cluster version 4. Suppressions do
+  // too, but only BackupContents finds them.
+  bool uses_fourth_version_features() const;
   // Such as "epoch 7 (time), 3 nodes, 2 edges, 0.1 MiB".
   std::string format_summary() const;
   // One line for each stream, and a note if the graph is newer than the positions.
@@ -74,6 +88,7 @@ struct BackupManifest {
 };
 
 void write_backup_manifest(const std::string& directory, const BackupManifest& manifest);
+// Also assembles the manifest of a backup that shards have written.
 BackupManifest read_backup_manifest(const std::string& directory);
 
 struct StoredPage {
@@ -89,11 +104,11 @@ class BackupFileWriter {
   BackupFileWriter(const std::string& directory, ExportSection section, PartitionId partition);
 
   void append_page(const ExportPage& page);
-  BackupFileSummary commit_file();
+  WrittenFile commit_file();
 
  private:
   PosixFileSystem file_system_;
-  BackupFileSummary summary_;
+  WrittenFile written_;
   std::unique_ptr<ChunkFileWriter> file_;
 };
 

@@ -73,6 +73,12 @@ RestoreStatus fetch_restore_status(ApiClient& client, Duration retry_duration) {
       get_or_throw(client.send_with_retries({"GET", "/v1/restore"}, retry_duration))));
 }
 
+ClusterVersion fetch_cluster_version(ApiClient& client, Duration retry_duration) {
+  const JsonDocument status(
+      get_or_throw(client.send_with_retries({"GET", "/v1/status"}, retry_duration)));
+  return static_cast<ClusterVersion>(status["cluster_version"].get_uint64().value());
+}
+
 BackupManifest fetch_closed_snapshot(ApiClient& client, Duration retry_duration,
                                      bool includes_sources) {
   const RestoreStatus status = fetch_restore_status(client, retry_duration);
@@ -94,11 +100,11 @@ BackupManifest fetch_closed_snapshot(ApiClient& client, Duration retry_duration,
   }
 }
 
-BackupLease::BackupLease(const ClientOptions& options, Epoch epoch, std::uint32_t partition_count)
-    : lease_id_(generate_lease_id()), epoch_(epoch) {
-  for (PartitionId partition; partition.value < partition_count; ++partition) {
-    partitions_.insert(partition);
-  }
+BackupLease::BackupLease(const ClientOptions& options, Epoch epoch,
+                         const std::vector<PartitionId>& partitions)
+    : lease_id_(generate_lease_id()),
+      epoch_(epoch),
+      partitions_(partitions.begin(), partitions.end()) {
   ApiClient first_client(options);
   // If it fails, a renewal can take the lease throughout the retention period.
   (void)send_lease(first_client);

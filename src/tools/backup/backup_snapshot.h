@@ -12,6 +12,8 @@
 namespace epochgraph {
 
 RestoreStatus fetch_restore_status(ApiClient& client, Duration retry_duration);
+// The gateway's view, which is current after fetch_restore_status.
+ClusterVersion fetch_cluster_version(ApiClient& client, Duration retry_duration);
 
 // Returns the epoch that is newest now, once it is closed, with its schema and the states of its
 // streams, and no files. Fails during a restore. `includes_sources` needs cluster version 3.
@@ -22,7 +24,8 @@ BackupManifest fetch_closed_snapshot(ApiClient& client, Duration retry_duration,
 // that a renewal has reached the replicas, so each URL gets them, from a thread of its own.
 class BackupLease {
  public:
-  BackupLease(const ClientOptions& options, Epoch epoch, std::uint32_t partition_count);
+  BackupLease(const ClientOptions& options, Epoch epoch,
+              const std::vector<PartitionId>& partitions);
   ~BackupLease();
 
   // Lets the partition collect its garbage again. Threads: any.

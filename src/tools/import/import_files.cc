@@ -440,6 +440,16 @@ void ImportFiles::check_observations() const {
   }
 }
 
+std::optional<std::string> ImportFiles::find_summed_property() const {
+  for (const CsvEventMapping& mapping : mappings_) {
+    for (const PropertyDefinition& target : mapping.get_header().get_targets()) {
+      if (target.merge_rule == MergeRule::kSum && mapping.get_header().find_column(target.name))
+        return target.name;
+    }
+  }
+  return std::nullopt;
+}
+
 std::string ImportFiles::compute_fingerprint() const {
   std::vector<std::uint64_t> hashes;
   hashes.reserve(blocks_.size());

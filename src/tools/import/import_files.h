@@ -34,6 +34,8 @@ class ImportFiles {
   std::size_t get_thread_count() const { return thread_count_; }
   // Whether the ids of any file's edges come from --id-from.
   bool has_derived_ids() const;
+  // The name of a property with the rule `sum` that a column adds to, if there is one.
+  std::optional<std::string> find_summed_property() const;
   void validate_rows();
 
   // The methods below require validate_rows.

@@ -1,5 +1,8 @@
 #include "tools/import/import_streams.h"
 
+#include <algorithm>
+#include <charconv>
+
 #include "base/text.h"
 #include "tools/json_document.h"
 
@@ -9,6 +12,8 @@ namespace {
 constexpr std::string_view kStreamPrefix = "import-";
 constexpr std::size_t kFingerprintSize = 16;
 constexpr std::string_view kStreamSuffix = "-v2";
+constexpr std::string_view kShardedLoadInfix = "-shards-run1";
+constexpr std::string_view kShardInfix = "-shard";
 // `backup recover` adds such a stream in place of those whose names are lost.
 constexpr std::string_view kRecoveredStreamPrefix = "recovered-epoch-";
 
@@ -36,22 +41,55 @@ bool is_record_stream(const std::string& name) {
          name.starts_with("import-rows-period-v1-");
 }
 
+// Returns 0 if `name` is not the stream of a sharded load.
+std::uint32_t parse_shard_count(std::string_view name) {
+  if (!name.starts_with(kStreamPrefix)) return 0;
+  std::uint32_t count = 0;
+  const char* end = std::from_chars(name.begin() + kStreamPrefix.size(), name.end(), count).ptr;
+  const std::string_view suffix(end, name.end());
+  return suffix.substr(0, suffix.find("-c")) == kShardedLoadInfix ? count : 0;
+}
+
+bool is_import_of_earlier_release(const std::string& name) {
+  const std::optional<std::string> suffix = find_import_suffix(name);
+  return suffix ? !suffix->starts_with(kStreamSuffix) : is_record_stream(name);
+}
+
+std::string format_change_suffix(std::uint64_t change_count) {
+  return change_count == 0 ? "" : fmt::format("-c{}", change_count);
+}
+
 }  // namespace
 
+std::string ImportIdentity::format_run_stream(std::uint64_t number) const {
+  return fmt::format("{}{}-run{}{}{}", kStreamPrefix, fingerprint, number, kStreamSuffix,
+                     format_change_suffix(destructive_change_count));
+}
+
+std::string ImportIdentity::format_sharded_load_stream(std::uint32_t shard_count) const {
+  return fmt::format("{}{}{}{}", kStreamPrefix, shard_count, kShardedLoadInfix,
+                     format_change_suffix(destructive_change_count));
+}
+
+std::string ImportIdentity::format_shard_record(std::uint32_t shard_index) const {
+  return fmt::format("{}{}{}", format_run_stream(1), kShardInfix, shard_index);
+}
+
+bool is_shard_record(const std::string& name) {
+  const std::string suffix = find_import_suffix(name).value_or("");
+  return suffix.starts_with(kStreamSuffix) && suffix.find(kShardInfix) != std::string::npos;
+}
+
 bool is_import_stream(const std::string& name) {
-  return find_import_suffix(name) || is_record_stream(name);
+  return find_import_suffix(name) || is_record_stream(name) || parse_shard_count(name) > 0;
 }
 
-ImportStreams::ImportStreams(ApiClient& client, Duration retry_duration)
-    : client_(client), retry_duration_(retry_duration) {
-  fetch_streams();
-}
-
-void ImportStreams::fetch_streams() {
+AcceptedSeqs fetch_accepted_seqs(ApiClient& client, Duration retry_duration) {
+  AcceptedSeqs accepted_seqs;
   std::string last_name;
   for (bool has_more = true; has_more;) {
-    const Result<std::string> reply = client_.send_with_retries(
-        {"GET", "/v1/streams?after=" + encode_percent_escapes(last_name)}, retry_duration_);
+    const Result<std::string> reply = client.send_with_retries(
+        {"GET", "/v1/streams?after=" + encode_percent_escapes(last_name)}, retry_duration);
     if (!reply && reply.get_error().message.starts_with("NOT_FOUND")) {
       throw_error(reply.get_error().code, "{}; import needs a gateway of version 0.2.1 or later",
                   reply.get_error().message);
@@ -60,32 +98,26 @@ void ImportStreams::fetch_streams() {
     for (const JsonElement stream : get_array(page["streams"])) {
       last_name = get_text(stream["name"]);
       const std::uint64_t accepted_seq = stream["accepted_seq"].get_uint64();
-      if (accepted_seq > 0) accepted_seqs_[last_name] = accepted_seq;
+      if (accepted_seq > 0) accepted_seqs[last_name] = accepted_seq;
     }
     has_more = page["has_more"].get_bool();
   }
-}
-
-std::optional<std::string> ImportStreams::find_live_stream() const {
-  for (const auto& [name, accepted_seq] : accepted_seqs_) {
-    if (!is_import_stream(name)) return name;
-  }
-  return std::nullopt;
+  return accepted_seqs;
 }
 
 void ImportStreams::refuse_live_streams() const {
-  const std::optional<std::string> name = find_live_stream();
-  if (!name) return;
-  throw_error(ErrorCode::kInvalidRequest,
-              "the graph is fed by the live stream {} (at seq {}), and the files could "
-              "overwrite its newer values; pass --force to import anyway",
-              quote_text(*name), get_accepted_seq(*name));
+  for (const auto& [name, accepted_seq] : accepted_seqs_) {
+    if (is_import_stream(name)) continue;
+    throw_error(ErrorCode::kInvalidRequest,
+                "the graph is fed by the live stream {} (at seq {}), and the files could "
+                "overwrite its newer values; pass --force to import anyway",
+                quote_text(name), accepted_seq);
+  }
 }
 
 void ImportStreams::refuse_earlier_releases() const {
   for (const auto& [name, accepted_seq] : accepted_seqs_) {
-    const bool is_earlier_import =
-        is_import_stream(name) && find_import_suffix(name) != kStreamSuffix;
+    const bool is_earlier_import = is_import_of_earlier_release(name);
     if (!is_earlier_import && !name.starts_with(kRecoveredStreamPrefix)) continue;
     throw_error(ErrorCode::kInvalidRequest,
                 "version 0.2.1 or earlier {} imported into this graph (stream {}), and --id-from "
@@ -95,21 +127,92 @@ void ImportStreams::refuse_earlier_releases() const {
   }
 }
 
-// Positions only increase, so their sum is unchanged exactly if no stream has written. Unlike times
-// and epochs, they are the same on every gateway and after a restore.
-std::string ImportStreams::choose_stream(const ImportFiles& files) const {
-  const std::string prefix = fmt::format("{}{}-run", kStreamPrefix, files.compute_fingerprint());
-  const auto make_name = [&](std::uint64_t other_event_count) {
-    return fmt::format("{}{}{}", prefix, other_event_count + 1, kStreamSuffix);
-  };
+void ImportStreams::refuse_writes_after_shards() const {
+  for (const auto& [name, accepted_seq] : accepted_seqs_) {
+    if (parse_shard_count(name) > 0 || is_shard_record(name)) continue;
+    throw_error(ErrorCode::kInvalidRequest,
+                "the sharded import is complete, and the stream {} has written since, so "
+                "--shard-count loads nothing; omit it to import through the log",
+                quote_text(name));
+  }
+}
+
+std::vector<ImportStreams::Run> ImportStreams::list_runs(const ImportIdentity& import) const {
+  const std::string prefix = fmt::format("{}{}-run", kStreamPrefix, import.fingerprint);
+  std::vector<Run> runs;
+  for (const auto& [name, accepted_seq] : accepted_seqs_) {
+    if (!name.starts_with(prefix) || is_import_of_earlier_release(name)) continue;
+    Run& run = runs.emplace_back(Run{.stream = name});
+    std::from_chars(name.data() + prefix.size(), name.data() + name.size(), run.number);
+    run.is_complete = is_shard_record(name) || accepted_seq >= import.row_count;
+    run.has_current_schema =
+        name.substr(0, name.find(kShardInfix)) == import.format_run_stream(run.number);
+  }
+  std::ranges::stable_sort(runs, {}, &Run::number);
+  return runs;
+}
+
+std::optional<std::string> ImportStreams::find_unidentified_import() const {
+  const auto record_count = std::ranges::count_if(
+      accepted_seqs_, [](const auto& entry) { return is_shard_record(entry.first); });
+  for (const auto& [name, accepted_seq] : accepted_seqs_) {
+    if (is_import_of_earlier_release(name) || name.starts_with(kRecoveredStreamPrefix) ||
+        parse_shard_count(name) > record_count) {
+      return name;
+    }
+  }
+  return std::nullopt;
+}
+
+std::size_t ImportStreams::choose_summed_run(const ImportIdentity& import,
+                                             const std::vector<Run>& runs) const {
+  const std::string property = quote_text(import.summed_property.value());
+  if (!runs.empty() && !runs.back().has_current_schema) {
+    throw_error(ErrorCode::kInvalidRequest,
+                "the files add to the sum {0}, and a drop or a ttl change may have deleted rows of "
+                "their run {1}; pass --run {2} to add all rows again, or --run {1} to load only "
+                "those that it has not sent",
+                property, runs.size(), runs.size() + 1);
+  }
+  if (!runs.empty() && runs.back().is_complete) return runs.size();
+  const std::size_t run = std::max<std::size_t>(runs.size(), 1);
+  if (const std::optional<std::string> name = find_unidentified_import()) {
+    throw_error(ErrorCode::kInvalidRequest,
+                "the files add to the sum {}, and the stream {} does not record whether it has "
+                "loaded them; pass --run {} if it has not",
+                property, quote_text(*name), run);
+  }
+  return run;
+}
+
+ImportStreams::Choice ImportStreams::choose_run(const ImportIdentity& import,
+                                                std::optional<std::size_t> requested_run) const {
+  const std::vector<Run> runs = list_runs(import);
+  if (!requested_run && import.summed_property) requested_run = choose_summed_run(import, runs);
+  if (requested_run) {
+    const bool is_interrupted =
+        !runs.empty() && !runs.back().is_complete && runs.back().has_current_schema;
+    if (const std::size_t max_run = runs.size() + (is_interrupted ? 0 : 1);
+        *requested_run > max_run) {
+      throw_error(ErrorCode::kInvalidRequest,
+                  "--run is {}, but run {} of these files is not complete", *requested_run,
+                  max_run);
+    }
+    if (*requested_run <= runs.size()) return {runs[*requested_run - 1].stream, *requested_run};
+    // The name does not depend on other streams, so concurrent commands agree on it.
+    return {import.format_run_stream(runs.empty() ? 1 : runs.back().number + 1), *requested_run};
+  }
+  // Positions only increase, so their sum is unchanged exactly if no stream has written. Unlike
+  // times and epochs, they are the same on every gateway and after a restore.
   std::uint64_t event_count = 0;
   for (const auto& [name, accepted_seq] : accepted_seqs_) {
     if (!is_record_stream(name)) event_count += accepted_seq;
   }
-  for (const auto& [name, accepted_seq] : accepted_seqs_) {
-    if (name.starts_with(prefix) && name == make_name(event_count - accepted_seq)) return name;
+  for (const Run& run : runs) {
+    if (run.stream == import.format_run_stream(event_count - get_accepted_seq(run.stream) + 1))
+      return {run.stream, runs.size()};
   }
-  return make_name(event_count);
+  return {import.format_run_stream(event_count + 1), runs.size() + 1};
 }
 
 std::uint64_t ImportStreams::get_accepted_seq(const std::string& stream) const {

@@ -62,6 +62,10 @@ BulkLoad::BulkLoad(const BulkLoadOptions& options)
   }
 }
 
+void BulkLoad::mark_urls_as_verified() {
+  for (ApiClient& client : clients_) client.mark_urls_as_verified();
+}
+
 Result<std::string> BulkLoad::send_request(std::string_view method, std::string_view path,
                                            std::string_view body, std::size_t thread_index) {
   // Leaves time for a second attempt.
@@ -109,7 +113,7 @@ Status BulkLoad::begin_load(const std::string& stream) {
   initial_status_ = decode_reply<LoadStatus>(reply);
   share_.stream = stream;
   is_shard_finished_ = is_share_finished(initial_status_, share_);
-  for (ApiClient& client : clients_) client.mark_urls_as_verified();
+  mark_urls_as_verified();
   if (initial_status_.stored_run_count > 0 && !is_shard_finished()) {
     stored_runs_ = decode_reply<std::vector<StoredRun>>(send_request("GET", "/runs"));
   }

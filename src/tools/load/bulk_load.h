@@ -27,6 +27,8 @@ class BulkLoad {
  public:
   explicit BulkLoad(const BulkLoadOptions& options);
 
+  // Another client has had an answer from the same URLs, so the first request is retried too.
+  void mark_urls_as_verified();
   // A server without bulk load has the phase kNone.
   LoadStatus fetch_status(std::size_t thread_index = 0);
   // Returns once no load but that of `own_stream` is in progress. Fails if the other load receives

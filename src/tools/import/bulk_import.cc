@@ -1,0 +1,96 @@
+#include "tools/import/bulk_import.h"
+
+#include "model/event_parser.h"
+#include "tools/progress_bar.h"
+
+namespace epochgraph {
+namespace {
+
+// The log loads fewer rows within about a second, and the cluster stays available meanwhile.
+constexpr std::uint64_t kMinBulkRowCount = 1'000'000;
+// Both are part of the runs' identity: an import cannot resume under other values.
+constexpr std::size_t kBlocksPerRun = 16;
+constexpr int kShardPositionShift = 48;
+
+}  // namespace
+
+BulkImport::BulkImport(const BulkLoadOptions& options, bool is_sharded, const ImportFiles& files,
+                       ImportIdentity identity, ApiClient& client)
+    : load_(options),
+      shard_(options.shard),
+      is_sharded_(is_sharded),
+      retry_duration_(options.retry_duration),
+      files_(files),
+      identity_(std::move(identity)),
+      client_(client) {
+  load_.mark_urls_as_verified();
+}
+
+bool BulkImport::begin_import(bool is_online) {
+  if (is_sharded_) {
+    const Status status = load_.begin_load(identity_.format_sharded_load_stream(shard_.count));
+    if (!status) {
+      throw_error(status.get_error().code,
+                  "{}\n--shard-count needs a cluster of version 4 without data; omit it to import "
+                  "through the log.",
+                  status.get_error().message);
+    }
+    if (load_.is_committed())
+      ImportStreams(fetch_accepted_seqs(client_, retry_duration_)).refuse_writes_after_shards();
+    return true;
+  }
+  if (is_online || files_.get_row_count() < kMinBulkRowCount) {
+    load_.wait_for_other_load({});
+    return false;
+  }
+  // An empty cluster has no earlier run.
+  if (!load_.begin_load(identity_.format_run_stream(1)) || load_.is_committed()) {
+    load_.wait_for_other_load({});
+    return false;
+  }
+  if (load_.get_stored_row_count() > 0) {
+    fmt::print(stderr, "Resuming: {} of {} rows are already loaded.\n",
+               load_.get_stored_row_count(), files_.get_row_count());
+  }
+  return true;
+}
+
+void BulkImport::send_runs() {
+  const Schema schema = load_.fetch_schema();
+  ProgressBar progress("Loading", files_.get_row_count());
+  std::vector<EventBatch> runs(files_.get_thread_count());
+  const auto add_block = [&](const ImportedEvents& events) {
+    // The gateways' parser, so the records are those that the log would carry.
+    const EventBatch block = get_or_throw(parse_event_lines(events.lines, schema));
+    EventBatch& run = runs[events.thread_index];
+    if (run.event_count == 0) run.first_seq = block.first_seq;
+    run.event_count += block.event_count;
+    run.records += block.records;
+    if (!events.is_last_of_group) return;
+    load_.send_run(events.thread_index,
+                   (std::uint64_t{shard_.index} << kShardPositionShift) + run.first_seq,
+                   run.event_count, run.records);
+    progress.add_progress(run.event_count, run.event_count);
+    run.event_count = 0;
+    run.records.clear();
+  };
+  files_.produce_events(1, add_block, kBlocksPerRun);
+}
+
+Epoch BulkImport::load_rows() {
+  // The stream of shards is not named after their files, so a finished one compares its totals.
+  if (is_sharded_ || !load_.is_shard_finished()) {
+    send_runs();
+    load_.finish_shard();
+  }
+  const Epoch epoch = load_.commit_load();
+  if (is_sharded_) {
+    get_or_throw(client_.send_with_retries(
+        {"POST", fmt::format("/v1/streams/{}/events", identity_.format_shard_record(shard_.index)),
+         R"({"seq":1,"op":"noop"})"},
+        retry_duration_));
+  }
+  return epoch;
+}
+
+}  // namespace epochgraph

@@ -1,0 +1,36 @@
+// Imports validated files into an empty cluster with a bulk load.
+// Errors are thrown as ErrorException.
+#pragma once
+
+#include "tools/import/import_files.h"
+#include "tools/import/import_streams.h"
+#include "tools/load/bulk_load.h"
+
+namespace epochgraph {
+
+class BulkImport {
+ public:
+  // With `is_sharded`, each shard has files of its own, and rows combine in the order of the
+  // shards. `files` and `client`, which has had an answer, outlive this object.
+  BulkImport(const BulkLoadOptions& options, bool is_sharded, const ImportFiles& files,
+             ImportIdentity identity, ApiClient& client);
+
+  // Returns false, once no bulk load is in progress, if the files must go through the log:
+  // `is_online` is set, they are small, or the cluster has data. A sharded import fails instead.
+  bool begin_import(bool is_online);
+  // Returns the epoch from which the rows of all shards are visible.
+  Epoch load_rows();
+
+ private:
+  void send_runs();
+
+  BulkLoad load_;
+  const Shard shard_;
+  const bool is_sharded_;
+  const Duration retry_duration_;
+  const ImportFiles& files_;
+  const ImportIdentity identity_;
+  ApiClient& client_;
+};
+
+}  // namespace epochgraph
