@@ -25,7 +25,9 @@ class HttpClient::Connection final : private StreamHandler {
 
   // An idle connection is readable only if the server has closed it.
   bool is_reusable() const {
-    if (!stream_ || failure_ || !parser_->is_done() || !parser_->keep_alive()) return false;
+    if (!stream_ || failure_ || !unsent_body_.empty() || !parser_->is_done() ||
+        !parser_->keep_alive())
+      return false;
     pollfd descriptor{stream_->get_descriptor(), POLLIN, 0};
     return poll(&descriptor, 1, 0) == 0;
   }
@@ -34,7 +36,8 @@ class HttpClient::Connection final : private StreamHandler {
                                          Duration timeout) {
     parser_.emplace(message_);
     parser_->body_limit(UINT64_MAX);
-    stream_->get_output().append(head).append(body);
+    unsent_body_ = body;
+    produce_output(stream_->get_output().append(head));
     wait_for_response(timeout);
     if (parser_->is_done()) return HttpResponse{parser_->get_status(), std::move(message_.body)};
     if (!failure_) {
@@ -61,7 +64,15 @@ class HttpClient::Connection final : private StreamHandler {
   std::size_t count_unacknowledged_bytes() const {
     int kernel_byte_count = 0;
     ioctl(stream_->get_descriptor(), SIOCOUTQ, &kernel_byte_count);
-    return stream_->get_queued_bytes() + kernel_byte_count;
+    return unsent_body_.size() + stream_->get_queued_bytes() + kernel_byte_count;
+  }
+
+  // The stream has two buffers, each of which would grow to up to twice the largest body.
+  void produce_output(std::string& output) override {
+    constexpr std::size_t kChunkBytes = 256 << 10;
+    const std::string_view chunk = unsent_body_.substr(0, kChunkBytes);
+    output += chunk;
+    unsent_body_.remove_prefix(chunk.size());
   }
 
   void handle_input() override {
@@ -84,6 +95,7 @@ class HttpClient::Connection final : private StreamHandler {
 
   EpollEventLoop loop_;
   std::unique_ptr<Stream> stream_;
+  std::string_view unsent_body_;  // Its bytes are valid only during exchange_messages.
   HttpRequest message_;
   std::optional<HttpParser<false>> parser_;
   std::optional<std::string> failure_;
