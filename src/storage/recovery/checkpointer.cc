@@ -20,6 +20,8 @@ constexpr Duration kMinSpacing = 1s;
 constexpr Duration kRetryDelay = 10s;
 // A checkpoint holds back the horizon, so it must outpace the WAL to keep memory and disk bounded.
 constexpr std::uint64_t kMinBytesPerWalByte = 4;
+// The part of a round's allowance of WAL that may pass before it must have written anything.
+constexpr double kScheduleSlack = 0.125;
 constexpr Duration kPauseCheckInterval = 50ms;
 constexpr Duration kMaxPause = 2s;
 // On a nearly full disk, a round must free this part of the graph's size and of the reserve.
@@ -151,11 +153,11 @@ void Checkpointer::check_wal_size() {
   const WalSizes sizes = compute_wal_sizes();
   const bool needs_space = is_disk_short(sizes);
   is_overdue_ = needs_space || sizes.releasable_bytes > get_max_wal_bytes();
-  rate_limiter_.set_suspended(is_overdue_);
+  rate_limiter_.set_suspended(is_behind_schedule());
   if (producer_) return;
   const bool is_waiting = context_.loop.get_time() < earliest_start_time_;
   if (!remaining_partitions_.empty()) {
-    if (is_overdue_ || !is_waiting) start_next_checkpoint();
+    if (is_behind_schedule() || !is_waiting) start_next_checkpoint();
     return;
   }
   const bool is_wal_large =
@@ -168,7 +170,21 @@ void Checkpointer::check_wal_size() {
     start_round();
 }
 
+// A checkpoint is a little smaller than its graph, so a round on schedule ends early.
+bool Checkpointer::is_behind_schedule() const {
+  if (is_overdue_) return true;
+  const auto get_growth = [&](std::uint64_t wal_bytes) {
+    return static_cast<double>(wal_bytes - std::min(wal_bytes, round_.start_wal_bytes));
+  };
+  const double allowance = get_growth(get_max_wal_bytes());
+  const double slack = allowance * kScheduleSlack;
+  return static_cast<double>(round_.written_bytes) * (allowance - slack) <
+         static_cast<double>(round_.graph_bytes) *
+             (get_growth(compute_wal_sizes().releasable_bytes) - slack);
+}
+
 void Checkpointer::start_round() {
+  round_ = {compute_wal_sizes().releasable_bytes, compute_graph_bytes()};
   threshold_percent_ = draw_threshold_percent(context_.loop);
   for (const auto& [partition, replica] : replica_set_.get_replicas()) {
     remaining_partitions_.push_back(partition);
@@ -225,6 +241,8 @@ void Checkpointer::write_next_batch() {
     }
     context_.metrics.checkpoint_written_bytes += batch.size();
     written_bytes_ += batch.size();
+    round_.written_bytes += batch.size();
+    rate_limiter_.set_suspended(is_behind_schedule());
     run_for_result(
         context_.loop, WorkerQueue::kBulk,
         [file = file_, batch = std::move(batch), is_last, &file_system = context_.file_system,
@@ -243,7 +261,7 @@ void Checkpointer::continue_after_pause() {
   const Duration remaining_time = pause_end_time_ - context_.loop.get_time();
   const std::uint64_t wal_growth_bytes =
       wal_.get_end_position().byte_offset - start_wal_position_.byte_offset;
-  if (is_overdue_ || remaining_time <= Duration() ||
+  if (is_behind_schedule() || remaining_time <= Duration() ||
       written_bytes_ < kMinBytesPerWalByte * wal_growth_bytes) {
     write_next_batch();
   } else {

@@ -2,8 +2,9 @@
 // epochs above the horizon stay in the WAL, so they are readable again after a restart.
 // A round of checkpoints is spread over time. Each one pauses in proportion to the time that its
 // writes take, so it backs off when the disk is busy, also because of other processes; but not
-// while it lags behind the WAL's growth. Once the WAL exceeds checkpoint_max_wal_bytes, the round
-// is overdue and runs without any delay. That also holds while the disk is nearly full.
+// while it lags behind the WAL's growth, or behind a schedule that ends the round before the WAL
+// reaches checkpoint_max_wal_bytes. Above that, the round is overdue and runs without any delay.
+// That also holds while the disk is nearly full.
 // A round also starts once a checkpoint is so old that deleted data in it must be erased, and
 // once it would replace a damaged file.
 // Threads: the event loop's.
@@ -33,6 +34,12 @@ class Checkpointer {
     std::uint64_t retained_bytes = 0;
   };
 
+  struct RoundProgress {
+    std::uint64_t start_wal_bytes = 0;  // Releasable ones.
+    std::uint64_t graph_bytes = 0;
+    std::uint64_t written_bytes = 0;
+  };
+
   WalSizes compute_wal_sizes() const;
   std::uint64_t compute_graph_bytes() const;
   std::uint64_t get_max_wal_bytes() const;
@@ -43,6 +50,8 @@ class Checkpointer {
   FileScrubber::Callbacks make_scrubber_callbacks();
   // True if checkpoints at the horizon would replace the damaged file.
   bool can_repair_damage() const;
+  // True if the round has used more of its allowance of WAL than it has written of the graph.
+  bool is_behind_schedule() const;
   void start_round();
   // Starts it in a later check_wal_size if `delay` is at least the period of those calls.
   void schedule_next_checkpoint(Duration delay);
@@ -63,6 +72,7 @@ class Checkpointer {
   MonotonicTime next_retirement_time_;
   std::deque<PartitionId> remaining_partitions_;
   Duration checkpoint_spacing_{};
+  RoundProgress round_;
   bool is_overdue_ = false;
   // The checkpoint in progress.
   RetainedEpoch epoch_;

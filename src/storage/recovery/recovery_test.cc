@@ -126,6 +126,21 @@ TEST_F(RecoveryTest, OverdueCheckpointIgnoresRateLimit) {
   EXPECT_LT(get_metric(kServer, "storage_wal_bytes"), 64 << 10);
 }
 
+TEST_F(RecoveryTest, PacedCheckpointEndsBeforeWalReachesItsLimit) {
+  settings_.wal_segment_bytes = 64 << 10;
+  settings_.checkpoint_max_wal_bytes = 1 << 20;
+  settings_.checkpoint_bytes_per_second = 20'000;
+  start_cluster(1);
+  run_workload(10, 20'000);
+  run_workload(200, 1);
+  const auto old_count = get_metric(kServer, "storage_checkpoints_total");
+  for (int step = 0; step < 100; ++step) {
+    run_workload(20, 100);
+    ASSERT_LT(get_metric(kServer, "storage_wal_bytes"), kPartitionCount << 20);
+  }
+  EXPECT_GE(get_metric(kServer, "storage_checkpoints_total"), old_count + kPartitionCount);
+}
+
 TEST_F(RecoveryTest, RestartsFromCheckpointOfSeveralStepsAndRegions) {
   settings_.wal_segment_bytes = 1 << 20;
   settings_.checkpoint_max_wal_bytes = 1 << 20;
