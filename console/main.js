@@ -83,7 +83,7 @@ if (!supportsExactNumbers) {
   });
 }
 pollResource("v1/status", showStatus, showStatusError);
-// The status panel reports connection errors, and a schema only grows, so the last one stays.
+// The status panel reports connection errors, so the last schema stays.
 pollResource(
   "v1/schema",
   (schema) => showSchema(schema, (query) => runQuery({ query, parameters: "" })),

@@ -1,6 +1,6 @@
 # Baseline
 
-The first version that runs checkout scoring end to end is the tag `baseline`, commit `3145407`. Later versions are measured against it.
+The first version that runs checkout scoring end to end is commit `3145407`. Later versions are measured against it.
 The README and two reference pages were added shortly after it.
 
 These runs used commit `b76754f`, on a 32-core AMD EPYC virtual machine with 126 GiB, with the driver on the same
@@ -37,7 +37,7 @@ alternating runs each. There is no gain beyond the noise in this configuration; 
 
 ## At the release commit
 
-[performance.md](../docs/performance.md#against-the-baseline) has the runs of `4e7295a`. Two figures are worse than the baseline's.
+[runs-0.1.0.md](runs-0.1.0.md#against-the-baseline) has the runs of `4e7295a`. Two figures are worse than the baseline's.
 Server CPU is 1.6 times as high, which is the price of polling ([shared-memory-reads.md](shared-memory-reads.md)). Staleness p99
 in the 20 s directly after a load was 137 and 150 ms, against 103 and 110. On a faster machine, the worst second directly after
 a load had 111 ms, and the 15-minute p99 was 61 ms. I suspect the checkpoints that follow a load, which share one disk with 180 logs,

@@ -80,3 +80,11 @@ and the p99 meanwhile was 36 and 45 ms (a partition of 400,000 adjacency entries
   its fragment ends. After a restart of all nodes, some epochs would have been unreadable on every
   replica. The design let such a replica decline reads; now it finishes the fragment before it applies
   the cutover, which removes the state altogether. `BuildsFragmentBeforeApplyingCutover` covers it.
+
+## Pacing at full size
+
+Found by arithmetic, before any run. A replica of 400 million half-edges logs about 0.4 MB/s at peak. A round starts at 192 to
+288 MiB of WAL and is overdue at 384 MiB, 4 to 9 minutes later. At 3% of a disk that writes 190 MB/s, its 6.6 GB take 19 minutes.
+So every round would have ended at full speed, beside the syncs that close epochs. A round now skips its pauses and its rate limit
+whenever it has used more of its allowance of WAL than it has written of the graph. That needs about 20 to 35 MB/s at full size.
+`PacedCheckpointEndsBeforeWalReachesItsLimit` covers it.

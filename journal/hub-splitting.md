@@ -87,14 +87,55 @@ The host was loaded, and saturated in the second runs, so only the edge counts a
 The limit rose from 64 to 4,096 hubs. Progress reports and the fragment builder used to loop over all hubs, and no longer do. A
 cluster with thousands of hubs has not been measured; cutovers still run at five a second.
 
-## Open
-
-A split is permanent. A merge could log the fragments' edges page by page, as the
-[promotion of an index](replicated-indexes.md) logs values. It is harder in three ways: a partial update can reach the owner
-before its edge, the owner must first purge its stale halves, and an edge between two hubs changes partitions.
-
 ## The degree at which a hub is split
 
 With totals in long lists, an unsplit hub answers a window from one partition, so `hub_split_degree` rose from 1 to 16
 million. On one machine at peak load (production profile, scale 0.25, two alternating runs each), query p99 was 32 and
 33 ms without errors. With 1 million it was 71 and 77 ms, and 0.19% and 0.16% of the queries timed out.
+
+## Both costs, once a split could be undone
+
+Hubs are now [merged](hub-merging.md) again. All figures in the rest of this entry are from a host with a load average of 16
+to 65.
+
+Unsplit, an update of the hub costs its partition's one writer 2.4 µs on the standard profile and 3.5 µs on the production
+profile (`partition-bench --scale 0.25 --hub-owner --hub-share 0.8`). At 200,000 updates/s, staleness p99 was 6.2 s unsplit, on
+a saturated host, and 17, 23, 87 and 174 ms in four split runs. So that rate needs the split. A merchant with 10,000 updates/s
+takes 3.5% of a core, and one with 5 million edges 1.3% of a full-size partition: neither needs it.
+
+CPU per query in µs, averaged over all merchants, of which only the largest is split (`query-bench --profile production
+--scale 0.05 --servers 2`):
+
+| | Unsplit | Split | Split, short fragments with totals |
+| --- | --- | --- | --- |
+| `merchant_velocity` | 24, 32 | 367 | 58 |
+| `merchant_card_testing` | 8, 11 | 11 | 13 |
+
+I had expected the requests to be the cost. It was the totals: a list got them from about 10,000 rows, so a hub of 100,000 edges
+lost them by its split, and 27 of 350 `merchant_velocity` queries timed out. Fragments now get them from three blocks, and
+none timed out.
+
+`hub_split_updates_per_second` rose from 50,000 to 100,000, a third of what one partition applies. That rate must last 0.5 s
+instead of 5 s, and it is sampled every 250 ms instead of every second.
+
+## Thousands of hubs
+
+| With 4,096 split nodes | Before | After |
+| --- | --- | --- |
+| One lookup, of two per edge record | 85 ns, by binary search | 10 ns, by hash |
+| Catalogs for their cutovers | 4,096, at five a second | One; the key orders equal cutovers |
+
+Slicing takes 37 ns per record with 4,096 hubs and 35 ns with one. A replica adopts such a catalog in 0.5 ms. A cluster with
+`hub_split_degree` 30 split 4,096 nodes in two catalogs under load, with no wrong answer among 137. At that threshold ordinary
+queries fan out, and 2% of them timed out.
+
+## The time to a split
+
+One pass builds the fragments of all prepared hubs. It now tests a bit filter before the hash lookup, and skips the labels and
+lists that cannot contain a hub; the skipping alone took it from 97 to 74 ms on a partition of 680,000 nodes and 24 million
+half-edges. With 4,096 hubs it took 0.37 s. A full-size partition has ten times the nodes and payments, so about 0.75 s is expected.
+
+The target of one second is missed. At 200,000 updates/s on a hub of a million edges, *prepare* was logged 0.8 to 1.1 s after
+the driver's start, and the cutover 1.8 s later with 10 partitions per server, or 3.0 to 3.3 s with 30. The builds share the
+background time of a loop, and the hub keeps one such loop busy. Seven helper threads gave 1.9 s and 2.0 to 2.6 s. That gain
+was too uncertain on this host, so they were left out; it should be measured on idle machines.

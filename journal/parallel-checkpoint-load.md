@@ -34,8 +34,36 @@ nodes ahead, and both prefetch the next block of a long list.
 
 The threads had no free cores, so this does not show the scaling. The restart at production size was not measured.
 
+## From the file
+
+`recovery-bench` with 4 threads, at a load average of 50 to 100. The standard profile at `--scale 0.2` (48 million half-edges,
+791 MB) loaded in 1.2 s, with 48 ns of CPU per half-edge. The hash took 40% of that. The reading thread took 0.17 s, so it would
+keep up with 4.7 GB/s; the guess that it is the limit was wrong.
+
+With `--profile production`, half of the time went to random inserts into property indexes, under the one lock. Their keys are
+now collected, sorted and appended. At `--scale 0.05` the CPU time fell from 6.6 to 3.9 s.
+
+## Mapped memory
+
+After a restart under `RLIMIT_DATA` with 24 replicas and a replicated index of 30 MB, 850 to 920 MB were mapped.
+
+| Change | Mapped |
+| --- | --- |
+| Feed all checkpoints from one thread, on the guess that each loader thread's arena keeps a copy | 830 MB; reverted |
+| jemalloc's `narenas:1` | 555 MB |
+| jemalloc's `retain:false` | 404 MB |
+
+The program now sets the last option if it starts with `RLIMIT_DATA` or `RLIMIT_AS`. Without those limits, retained address space
+is free and saves system calls.
+
 ## Left open
 
-- One thread reads and checksums the file, and one copies the chunks into runs. At 7.3 GB, a restart in 5 s needs more than
-  1.5 GB/s from each, and from the disk.
-- One node's lists are built by one thread, and a copy from a peer is loaded by one.
+The target of 5 s is missed. A replica of 400 million half-edges restarted in 10.8 s on a virtual machine with 4 cores, of which
+the checkpoint took 10.2 s and a short WAL 0.5 s (one run, not profiled). The projected limits, which add up:
+
+- Reading 6.6 GB at 1.2 GB/s takes 5.5 s.
+- The hash takes 8 s of CPU. It needs the dictionaries, which end the file.
+- One thread replays up to 384 MiB of WAL, about 9 million records. A lower `checkpoint_max_wal_bytes` shortens that, but
+  checkpoints then write proportionally faster. Only incremental checkpoints would avoid both.
+
+One node's lists are built by one thread.

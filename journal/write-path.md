@@ -113,7 +113,7 @@ delivery that large; that case was not tested.
 
 ## Results in a cluster
 
-Single runs. [docs/import.md](../docs/import.md) has those of `import`.
+Single runs. [runs-0.1.0.md](runs-0.1.0.md#import) has those of `import`.
 
 | Figure | Before | After |
 | --- | --- | --- |
