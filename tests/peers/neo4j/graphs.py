@@ -93,15 +93,18 @@ class History:
         self.schema = self.generate_schema()
         self.edge_numbers: dict[EdgeKey, int] = {}
         self.edge_keys: list[EdgeKey] = []
-        self.batches = [
-            [self.generate_event() for _ in range(event_count // (4 if index else 1))]
-            for index in range(SNAPSHOT_COUNT)
-        ]
+        self.batches = self.generate_batches(event_count)
         self.batches[0][:0] = [
             upsert_node((label, self.get_id(label, index)), **self.generate_properties(label))
             for label, index in itertools.product(LABELS, range(self.nodes_per_label))
         ]
         self.snapshots = self.compute_snapshots()
+
+    def generate_batches(self, event_count: int) -> list[list[dict]]:
+        return [
+            [self.generate_event() for _ in range(event_count // (4 if index else 1))]
+            for index in range(SNAPSHOT_COUNT)
+        ]
 
     def generate_schema(self) -> dict:
         def shuffle_properties(label_or_type: str) -> dict:

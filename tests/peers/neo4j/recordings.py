@@ -10,6 +10,7 @@ from pathlib import Path
 from peers.neo4j.differences import select_spelling
 from peers.neo4j.drivers import Neo4j
 from peers.neo4j.graphs import SEEDS_PER_GROUP, START_TIME_MS, History, get_snapshot_epoch
+from peers.neo4j.large_hubs import FIRST_LARGE_HUB_SEED, LargeHubHistory, LargeHubQueryGenerator
 from peers.neo4j.queries import Query, QueryGenerator
 from peers.neo4j.scalar_queries import ScalarGenerator
 
@@ -66,11 +67,14 @@ def load_recording(path: Path) -> Recording:
 def record_seed(seed: int, neo4j: Neo4j) -> Recording:
     first_seed = seed - seed % SEEDS_PER_GROUP
     generator = random.Random(f"queries {first_seed}")
-    sources = [QueryGenerator(generator, History(first_seed))] * GRAPH_TEXTS_PER_SEED
+    history_class, generator_class = History, QueryGenerator
+    if seed >= FIRST_LARGE_HUB_SEED:
+        history_class, generator_class = LargeHubHistory, LargeHubQueryGenerator
+    sources = [generator_class(generator, history_class(first_seed))] * GRAPH_TEXTS_PER_SEED
     sources += [ScalarGenerator(generator)] * SCALAR_TEXTS_PER_SEED
     queries = [source.generate_query() for source in sources]
     generator.seed(f"parameters {seed}")
-    history = History(seed)
+    history = history_class(seed)
     recording = Recording(seed, history.schema, history.hubs, history.batches, [])
     for index, graph in enumerate(history.snapshots):
         neo4j.load_graph(graph)

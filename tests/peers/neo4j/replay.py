@@ -3,11 +3,12 @@
 import contextlib
 import json
 import random
+import re
 from collections import Counter
 from dataclasses import dataclass, field
 from pathlib import Path
 
-from harness.client import Client, format_events
+from harness.client import Client, format_events, wait_until
 from harness.cluster import BINARY, Cluster
 from harness.events import format_node
 from peers.neo4j.comparison import describe_mismatch
@@ -30,6 +31,7 @@ SINGLE_PARTITION = {
     "max_event_loop_steps": 50_000,
 }
 MINIMUM_BUDGETS = {"work_budget": 1, "threshold_shift": 20, "max_event_loop_steps": 0}
+MERGE_SETTINGS = {"retention_ms": 1000, "hub_split_degree": 1_000_000}
 
 
 @dataclass
@@ -156,8 +158,20 @@ def fetch_results(client: Client, cases: list[Case], **options: int) -> list[dic
     ]
 
 
+def restart_cluster(cluster: Cluster, changed_settings: dict) -> Client:
+    cluster.stop_nodes()
+    path = cluster.directory / "cluster.toml"
+    for name, value in changed_settings.items():
+        text, match_count = re.subn(rf"(?m)^{name} = .*", f"{name} = {value}", path.read_text())
+        assert match_count == 1, f"{path} sets {name} {match_count} times"
+        path.write_text(text)
+    cluster.start_nodes()
+    return cluster.create_client()
+
+
 def replay_over_http(recording: Recording, directory: Path, report: Report) -> None:
-    """Reads every snapshot as an old epoch, and the last one again after a restart."""
+    """Reads every snapshot as an old epoch, and the last one again after a restart, and until
+    a split hub has been merged."""
 
     def run_cases(index: int, **options: int) -> None:
         context = {"seed": recording.seed, "snapshot": index, "configuration": f"HTTP {options}"}
@@ -167,6 +181,12 @@ def replay_over_http(recording: Recording, directory: Path, report: Report) -> N
             for case, actual in zip(batch, fetch_results(client, batch, **options), strict=True):
                 report.counts["executions over HTTP"] += 1
                 report.add_result(case, actual, context)
+
+    def read_last_snapshot() -> float:
+        """Returns the number of split hubs before the first query."""
+        hub_count = max(wait_until(lambda: client.fetch_metric("sequencer_split_hubs"), "metrics"))
+        run_cases(len(epochs) - 1, min_epoch=epochs[-1])
+        return hub_count
 
     generator = random.Random(recording.seed)
     partition_count = generator.choice([1, 2, 5])
@@ -178,7 +198,8 @@ def replay_over_http(recording: Recording, directory: Path, report: Report) -> N
         epochs = [client.append_events(batch)["epoch"] for batch in recording.batches]
         for index, epoch in enumerate(epochs):
             run_cases(index, at_epoch=epoch)
-        cluster.stop_nodes()
-        cluster.start_nodes()
-        client = cluster.create_client()
-        run_cases(len(epochs) - 1, min_epoch=epochs[-1])
+        client = restart_cluster(cluster, {})
+        if split_hub_count := read_last_snapshot():
+            client = restart_cluster(cluster, MERGE_SETTINGS)
+            wait_until(lambda: read_last_snapshot() < split_hub_count, "merge of a split hub")
+            report.counts["clusters that merged a split hub"] += 1

@@ -1,4 +1,5 @@
 """Compares the results of random queries on epochgraph and on Neo4j. A seed has about 200 queries.
+The seeds from 1,000,000 on query time windows of a hub with 17,000 edges.
 
 Run scripts/test-peers once, then in tests/: python3 -m peers.neo4j.run --help
 $EPOCHGRAPH_BINARY selects the build; query_driver must be in the same directory.
