@@ -145,10 +145,11 @@ void RecoveryPlan::find_incomplete_wal_epoch() {
           return record_incomplete_epoch({epoch.position.epoch, partition});
         }
       }
+      // Before cluster version 3, only slicing the records again shows what the epoch changes.
       std::vector<std::string_view> record_sequences;
       for (const PartitionSlice& slice : epoch.slices) {
         // The replicated slice may hold a backfill, which does not change the owners of its nodes.
-        if (storage::is_record_slice(slice) && slice.partition != kReplicatedSliceId)
+        if (!position_slice && slice.partition != kReplicatedSliceId)
           record_sequences.push_back(slice.records);
       }
       if (const auto partition = partitions_.find_incomplete_partition(
