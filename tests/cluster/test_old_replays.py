@@ -74,11 +74,15 @@ def test_import_refuses_a_stream_with_other_events(
     start_cluster: Callable[..., Cluster], tmp_path: Path
 ) -> None:
     path = tmp_path / "nodes.csv"
-    path.write_text("id\n1\n2\n3\n")
+    # Each row fills a block, so sending the last row does not repeat the second.
+    note = "x" * (2 << 20)
+    path.write_text("id,note\n" + "".join(f"{row},{note}\n" for row in range(6)))
 
     def start_cluster_with_data() -> Cluster:
         cluster = start_cluster(**LAYOUT)
-        cluster.create_client().put_schema({"nodes": {"A": {"id": "int"}}})
+        cluster.create_client().put_schema(
+            {"nodes": {"A": {"id": "int", "props": {"note": "string"}}}}
+        )
         cluster.create_client().append_events([upsert_node(("A", 0))], "live")
         return cluster
 
@@ -87,7 +91,8 @@ def test_import_refuses_a_stream_with_other_events(
     run_command(*arguments, first.get_url())
     streams = first.create_client().send_request("GET", "/v1/streams").body["streams"]
     [stream] = [stream["name"] for stream in streams if stream["name"] != "live"]
-    second.create_client().append_events([OTHER, NOOP], stream)
+    events = [NOOP if row == 1 else upsert_node(("A", row), note=note) for row in range(5)]
+    second.create_client().append_events(events, stream)
     result = run_command(*arguments, second.get_url(), check=False)
     assert result.returncode == 1 and "seq 2 differs" in result.stderr, result.stderr
 
