@@ -22,6 +22,7 @@ from cluster.test_kafka import kafka  # noqa: F401
 from harness.client import Client, wait_until
 from harness.cluster import run_command
 from harness.events import delete_node, upsert_node
+from harness.holding_proxy import ForwardingHandler, HoldingProxy
 from harness.kafka_mock import MockKafka
 from harness.kafka_source import Source, fetch_person_ids, make_people
 from harness.model import SCHEMA
@@ -101,6 +102,27 @@ def test_replica_without_the_checkpoint_of_a_bulk_load_is_skipped(
     flags = [f"--missing={node['id']}" for node in cluster.get_nodes("storage")]
     result = run_recovery(directories, tmp_path / "refused", *flags, check=False)
     assert result.returncode == 1 and "bulk load" in result.stderr, result.stderr
+
+
+def test_incomplete_restore_is_found_without_a_sequencer(
+    start_cluster: StartCluster, tmp_path: Path
+) -> None:
+    class IncompleteRestoreHandler(ForwardingHandler):
+        def do_POST(self) -> None:
+            self.path = self.path.replace("/restore/completion", "/unknown")
+            self.forward_request()
+
+    source, target = start_cluster(**SINGLE_LAYOUT), start_cluster(**SINGLE_LAYOUT)
+    source.create_client().put_schema(SCHEMA)
+    source.create_client().append_events(make_people([1]))
+    run_command("backup", "--url", source.get_url(), "--to", tmp_path / "backup")
+    proxy = HoldingProxy(target.create_client().address, "no held target")
+    proxy.server.RequestHandlerClass = IncompleteRestoreHandler
+    with proxy:
+        run_command("restore", "--url", proxy.url, "--from", tmp_path / "backup", check=False)
+    kill_nodes(target)
+    result = run_recovery(list_directories(target, "storage"), tmp_path / "recovered", check=False)
+    assert result.returncode == 1 and "a restore was incomplete" in result.stderr, result.stderr
 
 
 def test_kafka_message_is_not_applied_again(

@@ -31,7 +31,7 @@ def test_throttled_sequencer_restarts_under_its_limit(start_cluster, has_snapsho
         wait_until(has_committed_new_epochs, "epochs after the restart")
 
     restart_sequencer()
-    refusal = append_noops_until_refused(client, stream_count=70, event_count=200_000)
+    refusal = append_noops_until_refused(client, stream_count=70)
     assert refusal is not None and refusal.error_code == "THROTTLED"
     assert "max_stream_hash_bytes" in refusal.body["error"]["message"]
     for _ in range(2):

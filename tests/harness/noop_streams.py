@@ -13,13 +13,11 @@ def format_noops(first_seq: int, last_seq: int) -> str:
     return "".join(f'{{"seq":{seq},"op":"noop"}}\n' for seq in range(first_seq, last_seq + 1))
 
 
-def append_noops_until_refused(
-    client: Client, stream_count: int, event_count: int = 1_000_000
-) -> Optional[Reply]:
-    """Sends `event_count` noops to each of the streams s0, s1... Returns the first refusal."""
+def append_noops_until_refused(client: Client, stream_count: int) -> Optional[Reply]:
+    """Sends a million noops to each of the streams s0, s1... Returns the first refusal."""
     bodies = [
         format_noops(first, first + BATCH_EVENT_COUNT - 1)
-        for first in range(1, event_count, BATCH_EVENT_COUNT)
+        for first in range(1, 1_000_000, BATCH_EVENT_COUNT)
     ]
     for stream_index in range(stream_count):
         for body in bodies:
