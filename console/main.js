@@ -14,6 +14,7 @@ import {
 } from "./query_editor.js";
 import { ResultView } from "./result_view.js";
 import { showSchema } from "./schema_view.js";
+import { showSources } from "./source_view.js";
 import { showStatus, showStatusError } from "./status_view.js";
 import { startStopwatch, supportsExactNumbers } from "./values.js";
 
@@ -83,6 +84,8 @@ if (!supportsExactNumbers) {
   });
 }
 pollResource("v1/status", showStatus, showStatusError);
+// An old state must not look current. The status panel lists halted sources among its problems.
+pollResource("v1/sources", showSources, () => showSources({ sources: [] }));
 // The status panel reports connection errors, so the last schema stays.
 pollResource(
   "v1/schema",

@@ -14,3 +14,6 @@ queries share `evaluate_case` and the chain function, so a charge there would re
 **Cost.** A message that exceeds the step limit in this way is invalid again.
 
 **Test.** `test_comparison_costs_steps_for_the_size_of_its_operands` and `test_chain_and_simple_case_cost_no_steps_for_their_operands`. Both also pass with 0.2.0.
+
+**Closed.** Chains, simple `CASE` and `nullIf` now cost steps for their operands, in queries too. A mapping has no deadline, so there a function's string arguments also do:
+`size(value.text)` in an iteration scanned the text for one step. `OperandsCostStepsByTheirSize` replaces the tests above.

@@ -17,3 +17,5 @@ The guard is also the only way to declare an optional field, so any halt or repo
 **Test.** `ConditionSkipsOnlyWhatItRulesOut`. `tests/known_bugs/test_kafka.py` has the open case.
 
 **Cost.** A topic with messages that lack a tested field needs a guard in `when`.
+
+**Now.** [Reading an absent field is an error](mapping-absent-fields.md), also under `IS NOT NULL`. Only a field that the mapping marks as optional can be renamed unnoticed; each entry has a match counter.

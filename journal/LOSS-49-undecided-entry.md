@@ -17,3 +17,5 @@ unknown. A threshold only moves that failure to rarer fields, and loses the mess
 **Test.** `test_renamed_field_of_one_entry_is_reported`. `tests/known_bugs/test_kafka.py` has the open case.
 
 **Cost.** An unguarded field that few messages have is reported too. The skipped events are not applied later.
+
+**Closed.** [Reading an absent field is an error](mapping-absent-fields.md), a failed conversion fails at once, and every null removes the property. The tracking of nulls is deleted.

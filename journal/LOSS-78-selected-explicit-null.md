@@ -19,3 +19,5 @@ reference model in 6 of 720,000 generated cases. Those expressions keep all caus
 **Cost.** More calls for each member, key and step in the second evaluation that follows a null; not measured.
 
 **Test.** `test_selected_explicit_null_removes_a_property`, which fails without the fix.
+
+**Closed.** [Reading an absent field is an error](mapping-absent-fields.md), a failed conversion fails at once, and every null removes the property. The tracking of nulls is deleted.

@@ -16,3 +16,5 @@ The form is under [known issues with nulls](../docs/kafka-mapping.md#known-issue
 **Cost.** None.
 
 **Test.** `test_coalesce_ignores_a_missing_parent_in_an_unselected_member`, a strict expected failure.
+
+**Closed.** [Reading an absent field is an error](mapping-absent-fields.md), a failed conversion fails at once, and every null removes the property. The tracking of nulls is deleted.

@@ -17,3 +17,5 @@ A separate fix for `nullIf` was not attempted.
 **Cost.** None.
 
 **Test.** `test_failed_conversion_in_an_unselected_member_is_ignored`, a strict expected failure.
+
+**Closed.** [Reading an absent field is an error](mapping-absent-fields.md), a failed conversion fails at once, and every null removes the property. The tracking of nulls is deleted.

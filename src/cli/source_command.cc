@@ -62,7 +62,12 @@ std::string build_preview_request(const SourceOptions& options) {
   JsonWriter writer(body);
   writer.begin_object();
   if (!options.path.empty()) {
-    const auto mapping = parse_json(parser, read_text_file(options.path), kInvalid)["mapping"];
+    const JsonElement definition = parse_json(parser, read_text_file(options.path), kInvalid);
+    for (const char* key : {"key_format", "value_format"}) {
+      if (JsonElement format; definition[key].get(format) == simdjson::SUCCESS)
+        writer.write_key(key).write_raw(simdjson::minify(format));
+    }
+    const auto mapping = definition["mapping"];
     if (!mapping.is_array()) throw_error(kInvalid, "{} has no array \"mapping\"", options.path);
     writer.write_key("mapping").write_raw(simdjson::minify(mapping));
   }

@@ -7,6 +7,7 @@ import time
 import pytest
 
 from cluster.test_kafka import kafka  # noqa: F401
+from harness.client import wait_until
 from harness.cluster import run_command
 from harness.events import delete_node, upsert_node
 from harness.kafka_examples import (
@@ -18,7 +19,7 @@ from harness.kafka_examples import (
 from harness.kafka_source import Source, wait_until_fresh
 
 CARD_MAPPING = [
-    {"when": "value.type = 'issued'", **upsert_node(("Card", "value.token"))},
+    {"when": "value IS NOT NULL AND value.type = 'issued'", **upsert_node(("Card", "value.token"))},
     {"when": "value IS NULL", **delete_node(("Card", "key"))},
 ]
 
@@ -88,7 +89,7 @@ def test_mapping_survives_failover_and_restore(
 
 
 def test_invalid_message_is_skipped_whole(source, produce_records):
-    merchant = {"when": "value.merchant IS NOT NULL", **upsert_node(("Merchant", "value.merchant"))}
+    merchant = {"when": "has(value.merchant)", **upsert_node(("Merchant", "value.merchant"))}
     produce_records(
         [
             {"key": "a", "value": {"type": "issued", "token": "a", "merchant": "x"}},
@@ -112,11 +113,58 @@ def test_unmatched_messages_do_not_hide_a_wrong_mapping(source, produce_records)
     ]
     produce_records([{"value": value} for value in values])
     source.put_definition(mapping=CARD_MAPPING)
-    status = source.wait_for_state("halted", 'mapping[0].id ("value.token"): the id is null')
+    status = source.wait_for_state("halted", "the field value.token is absent")
     assert status["quarantined_count"] == 0
     source.put_definition(mapping=[{**CARD_MAPPING[0], "id": "value.card"}])
     source.wait_for_offsets([24])
     assert source.client.fetch_rows("MATCH (c:Card) RETURN count(c)") == [[12]]
+
+
+def test_renamed_field_of_one_entry_halts_the_source(source: Source, produce_records) -> None:
+    produce_records([{"value": {"id": 1, "flag": True}}, {"value": {"id": 2, "renamed": True}}])
+    account, merchant = (upsert_node((label, "value.id")) for label in ("Account", "Merchant"))
+    source.put_definition(mapping=[account, {"when": "value.flag", **merchant}])
+    assert source.wait_for_state("halted", "value.flag is absent")["halt"]["offset"] == 1
+    source.put_definition(mapping=[account, {"when": "value.renamed", **merchant}])
+    assert "mapping_needs_review" not in source.wait_for_offsets([2])
+    assert source.client.fetch_rows("MATCH (n) RETURN count(n)") == [[4]]
+
+
+def test_each_entry_has_a_match_counter(source: Source, produce_records) -> None:
+    conditions = ["true", "has(value.a)", "has(value.b)"]
+    source.put_definition(mapping=[{"when": text, "op": "noop"} for text in conditions])
+    produce_records([{"value": value} for value in ({"a": 1}, {}, {"a": None})])
+
+    def fetch_counts() -> list[float]:
+        samples = source.client.fetch_metric("source_mapping_matches_total")
+        return [sum(samples[index :: len(conditions)]) for index in range(len(conditions))]
+
+    wait_until(lambda: fetch_counts() == [3, 2, 0], "match counts")
+
+
+def test_declared_formats_reach_the_source_and_the_preview(
+    cluster, source: Source, produce_records, tmp_path
+) -> None:
+    prefix = "\0\0\0\0\7"
+    definition = {
+        "key_format": "json",
+        "mapping": [
+            {"when": "value IS NOT NULL", **upsert_node(("Account", "key"))},
+            {"when": "value IS NULL", **delete_node(("Account", "key"))},
+        ],
+    }
+    tombstone = {"key": prefix + "17", "value": None}
+    produce_records([{"key": "17", "value": {}}, {"key": prefix + "18", "value": {}}, tombstone])
+    source.put_definition(**definition)
+    assert source.wait_for_offsets([3])["key_format"] == "json"
+    assert source.client.fetch_rows("MATCH (n) RETURN n.id") == [[18]]
+    assert source.send_definition(key_format="xml").error_code == "INVALID_REQUEST"
+    path = tmp_path / "source.json"
+    path.write_text(json.dumps(definition))
+    for arguments in (["orders", "-"], ["other", "-", "--definition", path]):
+        command = ["source", "preview", *arguments, "--url", cluster.get_url()]
+        output = run_command(*command, input=json.dumps(tombstone)).stdout
+        assert json.loads(output)["events"] == [delete_node(("Account", 17))]
 
 
 def test_datetime_of_a_map_is_never_the_message_time(source: Source, produce_records) -> None:
@@ -155,6 +203,6 @@ def test_preview_stores_nothing(cluster, source):
     lines = '{"value": {"type": "issued", "token": "a"}}\n\n{"value": {"type": "issued"}}\n'
     result = run_command(*command, "-", input=lines, check=False)
     assert result.returncode != 0 and "1 of 2 messages are invalid" in result.stderr
-    assert "the id is null" in result.stdout.splitlines()[1]
+    assert "value.token is absent" in result.stdout.splitlines()[1]
     assert "line 2 of -" in run_command(*command, "-", input="{}\n{", check=False).stderr
     assert source.client.fetch_rows("MATCH (n) RETURN count(n)") == [[0]]

@@ -13,7 +13,10 @@ EXPECTED_ROWS = {
             ["tok_8Qm2", "411111", "2026-03-01T10:15:00.250Z", 12950, True],
             ["tok_77Lp", None, "2026-03-01T10:16:00.000Z", 100, False],
         ],
-        "MATCH (c)-[:USED]->(d) RETURN c.id, d.id": [["tok_8Qm2", "f3a9c2d47b1e6058"]],
+        "MATCH (c)-[u:USED]->(d) RETURN c.id, d.id, u.use_count": [
+            ["tok_8Qm2", "f3a9c2d47b1e6058", 1]
+        ],
+        "MATCH (c:Card) WHERE c.status IS NOT NULL RETURN c.status": [["blocked"]],
     },
     "debezium": {
         "MATCH (a:Account) RETURN a.id, a.email, a.flagged_at": [

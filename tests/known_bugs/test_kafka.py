@@ -2,43 +2,23 @@
 
 import pytest
 
-from cluster.test_kafka_null_origins import wait_until_settled
 from cluster.test_kafka_protocol import broker, cluster, source  # noqa: F401
 from harness.events import upsert_node
-from harness.kafka_source import Source, fetch_person_ids
+from harness.kafka_source import Source
 from harness.scripted_broker import PartitionLog, ScriptedBroker
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="LOSS-49")
-def test_renamed_field_of_one_entry_skips_no_event(
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="LOSS-19")
+def test_renamed_optional_field_is_noticed(
     broker: ScriptedBroker, source: Source  # noqa: F811
 ) -> None:
     log = PartitionLog()
-    log.append_message({"id": 1, "renamed": True})
+    log.append_message({"id": 1, "renamed": 500})
     broker.partitions.append(log)
-    flagged = {"when": "value.flag", **upsert_node(("Person", "-value.id"))}
-    source.put_definition(mapping=[upsert_node(("Person", "value.id")), flagged])
-    wait_until_settled(source, [1])
-    assert fetch_person_ids(source.client) != [1]
-
-
-@pytest.mark.parametrize(
-    "condition",
-    [
-        pytest.param(
-            "value.amount IS NOT NULL AND value.amount > 100",
-            marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason="LOSS-19"),
-        ),
-    ],
-)
-def test_renamed_field_is_noticed(
-    broker: ScriptedBroker, source: Source, condition: str  # noqa: F811
-) -> None:
-    log = PartitionLog()
-    items = [{"kind": kind, "renamed": 500} for kind in ("card", "fee")]
-    log.append_message({"id": 1, "renamed": 500, "items": items})
-    broker.partitions.append(log)
-    source.put_definition(mapping=[{"when": condition, **upsert_node(("Person", "value.id"))}])
-    wait_until_settled(source, [1])
-    status = source.get_status()
-    assert status["state"] == "halted" or status["quarantined_count"] or status["anomalies"]
+    entry = {"when": "optional(value.amount) > 100", **upsert_node(("Person", "value.id"))}
+    source.put_definition(mapping=[entry])
+    status = source.wait_for_status(
+        lambda body: body["halt"] or [entry["next_offset"] for entry in body["partitions"]] == [1],
+        "halt or end of the topic",
+    )
+    assert status["state"] == "halted"

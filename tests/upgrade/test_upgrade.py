@@ -127,6 +127,56 @@ def test_source_and_commands_work_at_each_step(
         run_step()
 
 
+def test_stored_and_saved_mappings_are_migrated(
+    select_binary, start_cluster, tmp_path: Path
+) -> None:
+    examples = RELEASE_DIRECTORY / "examples/kafka"
+    mapping = json.loads((examples / "debezium.json").read_text())["mapping"]
+    rows = [{"id": 1, "email": "a"}, {"id": 2, "email": "b"}, {"id": 3, "email": "c"}]
+    cluster = start_cluster(partitions=1, storage_nodes=3)
+    node_ids = [node["id"] for role in ROLE_ORDERS[0] for node in cluster.get_nodes(role)]
+
+    def assert_updates_are_applied() -> None:
+        source.wait_for_offsets([6])
+        query = "MATCH (a:Account) RETURN a.id, a.email ORDER BY a.id"
+        assert source.client.fetch_rows(query) == [[1, "a"], [2, None]]
+
+    with MockKafka() as kafka:
+        source = Source(cluster.create_client(), "accounts", kafka.brokers)
+        kafka.create_topic(source.name, 1)
+        source.client.put_schema(json.loads((examples / "schema.json").read_text()))
+        source.put_definition(mapping=mapping)
+        kafka.produce_messages(source.name, 0, [{"op": "c", "after": row} for row in rows])
+        source.wait_for_offsets([3])
+        run_command("backup", "--url", cluster.get_url(), "--to", tmp_path / "backup")
+
+        select_binary(BINARY)
+        for node_id in node_ids[:-1]:
+            restart_node(cluster, node_id)
+        source.client = cluster.create_client()
+        assert source.get_status()["mapping"] == mapping
+        for fields in ({"mapping": [{"op": "noop", "when": "has(key.a)"}]}, {"key_format": "json"}):
+            assert "cluster version 4" in source.send_definition(**fields).body["error"]["message"]
+        restart_node(cluster, node_ids[-1])
+        status = source.wait_for_status(lambda body: body.get("mapping_needs_review"), "review")
+        assert any("review" in problem for problem in source.client.get_status()["problems"])
+        updates = [{"op": "u", "after": row} for row in ({"id": 1}, {"id": 2, "email": None})]
+        kafka.produce_messages(source.name, 0, updates)
+        kafka.produce_messages(source.name, 0, [b'{"id": 3}\t'], "-K", "\t", "-Z")
+        assert_updates_are_applied()
+        source.put_definition(mapping=status["mapping"])
+        assert "mapping_needs_review" not in source.get_status()
+        cluster.stop_nodes()
+
+        target = start_cluster(partitions=1, replicas=1)
+        url_flag = ("--url", target.get_url())
+        output = run_command("restore", *url_flag, "--from", tmp_path / "backup").stdout
+        definition = output.splitlines()[-1].split(maxsplit=1)[1]
+        run_command("source", "put", source.name, "-", *url_flag, input=definition)
+        source.client = target.create_client()
+        assert_updates_are_applied()
+
+
 def test_backup_of_the_release_under_load_is_restored(
     select_binary, start_cluster, tmp_path: Path
 ) -> None:

@@ -7,6 +7,7 @@
 
 #include "api/http/routes.h"
 #include "api/kafka/kafka_sources.h"
+#include "api/kafka/mapping_migration.h"
 #include "api/kafka/mapping_preview.h"
 #include "api/kafka/source_status.h"
 #include "model/json_fields.h"
@@ -44,7 +45,14 @@ void write_source(JsonWriter& writer, const SourceContext& context, const Source
   const ClusterView& view = context.gateway.get_view();
   const SourceStatus status = compute_source_status(view, source, context.loop.get_time());
   writer.begin_object().write_key("name").write_string(source.name);
-  write_definition_fields(writer, source.definition);
+  SourceDefinition definition = source.definition;
+  const bool needs_review = needs_mapping_review(view, definition);
+  if (needs_review) {
+    if (Result<std::string> mapping = migrate_mapping(definition.mapping))
+      definition.mapping = *std::move(mapping);
+  }
+  write_definition_fields(writer, definition);
+  if (needs_review) writer.write_key("mapping_needs_review").write_bool(true);
   const TopicIdentity& identity = source.binding.identity == TopicIdentity()
                                       ? source.definition.expected_identity
                                       : source.binding.identity;
@@ -239,8 +247,9 @@ Status handle_preview(KafkaSources& sources, RouteCall& call, HttpResponder& res
         context.loop.run_on_worker(
             WorkerQueue::kQuery,
             [body, deadline, request_json = std::move(request_json), catalog = *catalog,
-             stored_mapping = source ? source->definition.mapping : ""] {
-              *body = preview_mapping(request_json, stored_mapping, catalog, deadline);
+             stored = source ? source->definition : SourceDefinition()] {
+              *body = preview_mapping(request_json, stored.mapping, stored.get_mapping_options(),
+                                      catalog, deadline);
             },
             [body, responder = std::move(responder)]() mutable { send_result(responder, *body); });
       });

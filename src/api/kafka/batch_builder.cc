@@ -16,11 +16,16 @@ PartitionBatch& BatchBuilder::extend_batch(std::size_t partition, std::int64_t n
   return batch;
 }
 
-void BatchBuilder::add_message(const TopicEntry& message, const EventBatch& events) {
+void BatchBuilder::add_message(const TopicEntry& message, const EventBatch& events,
+                               std::span<const std::size_t> matched_entries) {
   PartitionBatch& batch = extend_batch(message.partition, message.next_offset, message.anchor);
   batch.records += events.records;
   batch.event_count += events.event_count;
   batch.tombstone_count += message.value ? 0 : 1;
+  for (const std::size_t index : matched_entries) {
+    if (index >= batch.match_counts.size()) batch.match_counts.resize(index + 1);
+    ++batch.match_counts[index];
+  }
   record_bytes_ += events.records.size();
 }
 

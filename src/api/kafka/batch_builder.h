@@ -2,6 +2,7 @@
 #pragma once
 
 #include <map>
+#include <span>
 
 #include "api/kafka/reader_channel.h"
 #include "api/kafka/topic_entry.h"
@@ -14,7 +15,8 @@ class BatchBuilder {
   // Advances `cursors`, which has an element for each partition and outlives the builder.
   explicit BatchBuilder(std::vector<PartitionCursor>& cursors) : cursors_(cursors) {}
 
-  void add_message(const TopicEntry& message, const EventBatch& events);
+  void add_message(const TopicEntry& message, const EventBatch& events,
+                   std::span<const std::size_t> matched_entries = {});
   void add_skipped_message(const TopicEntry& message, ErrorCode code);
   // The offsets from the position of `partition` up to `next_offset` hold no message to apply.
   void advance_position(std::size_t partition, std::int64_t next_offset);

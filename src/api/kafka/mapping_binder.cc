@@ -3,19 +3,19 @@
 #include <absl/strings/match.h>
 
 #include "cypher/binder/binder.h"
-#include "cypher/binder/query_binder.h"
-#include "cypher/functions/function_tables.h"
-#include "cypher/syntax/lexer.h"
+#include "cypher/syntax/parser.h"
 
 namespace epochgraph {
 namespace {
 
 constexpr ErrorCode kInvalid = ErrorCode::kInvalidRequest;
+// MessageMapper limits the size of a mapping, but its migration may be many times longer.
+constexpr SyntaxLimits kSyntaxLimits{.max_query_bytes = std::size_t{64} << 20};
 
 // Text such as "1) AS a, (2" would otherwise continue the query that encloses it.
 void check_brackets(std::string_view text) {
   int depth = 0;
-  for (const Token& token : split_into_tokens(text, SyntaxLimits().max_query_bytes)) {
+  for (const Token& token : split_into_tokens(text, kSyntaxLimits.max_query_bytes)) {
     if (token.kind != TokenKind::kSymbol) continue;
     if (token.text == "(") ++depth;
     if (token.text == ")" && --depth < 0)
@@ -23,12 +23,17 @@ void check_brackets(std::string_view text) {
   }
 }
 
+std::string format_enclosing_query(std::string_view text) {
+  check_brackets(text);
+  return fmt::format(
+      "UNWIND $keys AS key UNWIND $values AS value "
+      "UNWIND [datetime($time)] AS timestamp RETURN (\n{}\n) AS result",
+      text);
+}
+
 BoundQuery bind_enclosing_query(std::string_view text, const Schema& schema) {
   Result<BoundQuery> query =
-      bind_query(fmt::format("UNWIND $keys AS key UNWIND $values AS value "
-                             "UNWIND [datetime($time)] AS timestamp RETURN (\n{}\n) AS result",
-                             text),
-                 schema);
+      bind_query(format_enclosing_query(text), schema, kSyntaxLimits, list_mapping_functions());
   if (query) return *std::move(query);
   const Error& error = query.get_error();
   if (error.fields.size() != 2) throw ErrorException(error);
@@ -72,62 +77,16 @@ void check_determinism(const Expression& expression) {
   for (const Expression& operand : expression.operands) check_determinism(operand);
 }
 
-Value check_temporal_source(std::span<const Value> arguments, const FunctionContext&) {
-  const Value& source = arguments[0];
-  if (source.is_map() && source.get_entries().size() == 1 &&
-      absl::EqualsIgnoreCase(source.get_entries()[0].key, "timezone")) {
-    throw_error(ErrorCode::kEvaluationError,
-                "a map with only a timezone means the current time, which a mapping cannot read");
-  }
-  return source;
-}
-
-const FunctionDefinition& get_temporal_source_check() {
-  static const FunctionDefinition kDefinition{.name = "<check temporal source>",
-                                              .parameter_types = {kAnyType},
-                                              .result_type = kAnyType,
-                                              .implementation = check_temporal_source,
-                                              .shares_result = true};
-  return kDefinition;
-}
-
-Expression make_checked_operator(std::int64_t comparison) {
-  return make_literal_expression(Value::make_int(comparison | kCheckedComparisonBit));
-}
-
-// A message's types are known only at run time. As for stored values in a query, a comparison that
-// can never match then fails, instead of skipping the message.
-void add_runtime_checks(Expression& expression) {
-  std::vector<Expression>& operands = expression.operands;
-  for (Expression& operand : operands) add_runtime_checks(operand);
-  const FunctionDefinition* function = expression.function;
-  const BinaryOperator binary_operator = expression.binary_operator;
-  if (expression.kind == ExpressionKind::kBinary &&
-      (binary_operator < BinaryOperator::kAdd || binary_operator > BinaryOperator::kXor)) {
-    expression = make_call_expression(
-        kComparisonChainFunction,
-        make_operands(std::move(operands[0]),
-                      make_checked_operator(static_cast<std::int64_t>(binary_operator)),
-                      std::move(operands[1])));
-  } else if (expression.kind == ExpressionKind::kSimpleCase) {
-    expression.function = find_function(kComparisonChainFunction);
-  } else if (function != nullptr && function->name == kComparisonChainFunction) {
-    for (std::size_t index = 1; index < operands.size(); index += 2)
-      operands[index] = make_checked_operator(operands[index].literal.get_int());
-  } else if (function != nullptr && function->result_type.is_subset_of(kTemporalType) &&
-             operands.size() == 1 && operands[0].type.types.intersects(ValueType::kMap)) {
-    Expression check{.kind = ExpressionKind::kFunction,
-                     .type = operands[0].type,
-                     .function = &get_temporal_source_check()};
-    check.operands.push_back(std::move(operands[0]));
-    operands[0] = std::move(check);
-  }
-}
-
 }  // namespace
 
+ExpressionSyntax parse_mapping_expression(std::string_view text) {
+  const std::string query_text = format_enclosing_query(text);
+  QuerySyntax query = Parser(query_text, kSyntaxLimits).parse_statement();
+  return std::move(
+      std::get<ProjectionSyntax>(query.branches.at(0).clauses.back()).items.at(0).expression);
+}
+
 BoundMappingExpression bind_mapping_expression(std::string_view text, const Schema& schema) {
-  check_brackets(text);
   BoundMappingExpression bound{bind_enclosing_query(text, schema)};
   const SingleQuery& query = bound.query.query.branches.at(0);
   for (std::uint32_t index = 0; index < kMessageVariableCount; ++index) {
@@ -147,7 +106,6 @@ BoundMappingExpression bind_mapping_expression(std::string_view text, const Sche
                        .variable = result}
           : std::get<ProjectClause>(query.clauses.back()).assignments.at(0).expression;
   check_determinism(bound.expression);
-  add_runtime_checks(bound.expression);
   return bound;
 }
 

@@ -4,24 +4,18 @@
 
 #include <string_view>
 
-#include "cypher/binder/bound_query.h"
+#include "api/kafka/mapping_functions.h"
+#include "cypher/syntax/syntax.h"
 
 namespace epochgraph {
-
-// The variables' ids in every BoundMappingExpression.
-enum MessageVariable : std::uint8_t {
-  kKeyVariable,
-  kValueVariable,
-  kTimestampVariable,
-  kMessageVariableCount
-};
 
 struct BoundMappingExpression {
   BoundQuery query;  // Declares the variables.
   Expression expression;
 };
 
-// Throws ErrorException.
+// Both throw ErrorException. A bound expression needs add_runtime_checks before it is evaluated.
+ExpressionSyntax parse_mapping_expression(std::string_view text);
 BoundMappingExpression bind_mapping_expression(std::string_view text, const Schema& schema);
 
 }  // namespace epochgraph

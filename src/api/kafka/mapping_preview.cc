@@ -14,8 +14,10 @@ constexpr std::size_t kMaxRequestBytes = std::size_t{4} << 20;
 constexpr std::size_t kMaxResponseBytes = std::size_t{32} << 20;
 constexpr std::size_t kMaxMessageCount = 1000;
 
-enum RequestField : std::uint8_t { kMapping, kMessages };
-constexpr JsonFields<2>::Names kRequestFieldNames = {"mapping", "messages"};
+enum RequestField : std::uint8_t { kMapping, kMessages, kKeyFormat, kValueFormat };
+using RequestFields = JsonFields<4>;
+constexpr RequestFields::Names kRequestFieldNames = {"mapping", "messages", "key_format",
+                                                     "value_format"};
 enum MessageField : std::uint8_t { kKey, kValue, kTimestamp };
 using MessageFields = JsonFields<3>;
 constexpr MessageFields::Names kMessageFieldNames = {"key", "value", "timestamp"};
@@ -31,7 +33,7 @@ TimestampMs parse_message_timestamp(const MessageFields& fields, std::string_vie
 
 // The message passes through the bytes that a producer would send, as it does in a source.
 void write_result(JsonWriter& writer, element json, std::string_view description,
-                  MessageMapper& mapper, const Schema& schema) {
+                  MessageFormat value_format, MessageMapper& mapper, const Schema& schema) {
   const MessageFields fields(json, kMessageFieldNames, description, kInvalid);
   std::optional<std::string> key;
   if (fields.has_field(kKey)) {
@@ -39,7 +41,13 @@ void write_result(JsonWriter& writer, element json, std::string_view description
                                              : simdjson::minify(fields.get_field(kKey));
   }
   std::optional<std::string> value;
-  if (fields.has_field(kValue)) value = simdjson::minify(fields.get_field(kValue));
+  if (fields.has_field(kValue)) {
+    const bool is_raw =
+        fields.get_field(kValue).is_string() &&
+        (value_format == MessageFormat::kText || fields.get_string(kValue).starts_with('\0'));
+    value = is_raw ? std::string(fields.get_string(kValue))
+                   : simdjson::minify(fields.get_field(kValue));
+  }
   std::string events;
   JsonWriter event_writer(events);
   const Result<EventBatch> batch =
@@ -55,7 +63,7 @@ void write_result(JsonWriter& writer, element json, std::string_view description
 }  // namespace
 
 Result<std::string> preview_mapping(std::string_view request_json, std::string_view stored_mapping,
-                                    const CatalogPtr& catalog,
+                                    const MappingOptions& stored_options, const CatalogPtr& catalog,
                                     std::chrono::steady_clock::time_point deadline) {
   if (request_json.size() > kMaxRequestBytes) {
     return make_error(ErrorCode::kRequestTooLarge, "the preview has {} bytes; the limit is {}",
@@ -63,17 +71,22 @@ Result<std::string> preview_mapping(std::string_view request_json, std::string_v
   }
   return catch_error([&] {
     simdjson::dom::parser parser;
-    const JsonFields<2> fields(parse_json(parser, request_json, kInvalid), kRequestFieldNames,
+    const RequestFields fields(parse_json(parser, request_json, kInvalid), kRequestFieldNames,
                                "the preview", kInvalid);
     const simdjson::dom::array messages = fields.get_array(kMessages);
     if (messages.size() > kMaxMessageCount) {
       throw_error(ErrorCode::kRequestTooLarge, "the preview has {} messages; the limit is {}",
                   messages.size(), kMaxMessageCount);
     }
-    const std::string mapping = fields.has_field(kMapping) || stored_mapping.empty()
-                                    ? simdjson::minify(fields.get_field(kMapping))
-                                    : std::string(stored_mapping);
-    const auto mapper = get_or_throw(MessageMapper::compile_mapping(mapping, catalog));
+    const bool is_stored = !fields.has_field(kMapping) && !stored_mapping.empty();
+    const std::string mapping =
+        is_stored ? std::string(stored_mapping) : simdjson::minify(fields.get_field(kMapping));
+    MappingOptions options = is_stored ? stored_options : MappingOptions();
+    if (fields.has_field(kKeyFormat))
+      options.key_format = parse_message_format("key_format", fields.get_string(kKeyFormat));
+    if (fields.has_field(kValueFormat))
+      options.value_format = parse_message_format("value_format", fields.get_string(kValueFormat));
+    const auto mapper = get_or_throw(MessageMapper::compile_mapping(mapping, catalog, options));
     std::string body;
     JsonWriter writer(body);
     writer.begin_object().write_key("results").begin_array();
@@ -81,7 +94,8 @@ Result<std::string> preview_mapping(std::string_view request_json, std::string_v
     for (const element message : messages) {
       if (std::chrono::steady_clock::now() > deadline)
         throw_error(ErrorCode::kDeadlineExceeded, "timeout_ms elapsed after {} messages", index);
-      write_result(writer, message, fmt::format("messages[{}]", index++), *mapper, catalog->schema);
+      write_result(writer, message, fmt::format("messages[{}]", index++), options.value_format,
+                   *mapper, catalog->schema);
       if (body.size() > kMaxResponseBytes) {
         throw_error(ErrorCode::kLimitExceeded, "the events of the preview exceed {} bytes",
                     kMaxResponseBytes);

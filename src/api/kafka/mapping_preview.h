@@ -6,6 +6,7 @@
 #include <string>
 #include <string_view>
 
+#include "api/kafka/message_format.h"
 #include "base/result.h"
 #include "model/catalog.h"
 
@@ -13,7 +14,7 @@ namespace epochgraph {
 
 // Returns the response body. `stored_mapping`, which may be empty, applies if the request has none.
 Result<std::string> preview_mapping(std::string_view request_json, std::string_view stored_mapping,
-                                    const CatalogPtr& catalog,
+                                    const MappingOptions& stored_options, const CatalogPtr& catalog,
                                     std::chrono::steady_clock::time_point deadline);
 
 }  // namespace epochgraph

@@ -29,7 +29,8 @@ Record read_record(ByteReader& reader) {
 Status MessageConverter::set_catalog(const CatalogPtr& catalog) {
   if (catalog == catalog_) return {};
   if (!definition_.mapping.empty() && (!catalog_ || catalog_->schema != catalog->schema)) {
-    auto mapper = MessageMapper::compile_mapping(definition_.mapping, catalog);
+    auto mapper = MessageMapper::compile_mapping(definition_.mapping, catalog,
+                                                 definition_.get_mapping_options());
     if (!mapper) return make_mapping_halt(mapper.get_error().message);
     mapper_ = *std::move(mapper);
   }
@@ -41,7 +42,7 @@ Result<EventBatch> MessageConverter::parse_message(const SourceMessage& message)
   if (!message.value && definition_.rules.ignores_tombstones) return EventBatch();
   if (mapper_) return mapper_->map_message(message, catalog_->schema);
   if (!message.value) return make_error(kInvalid, "a tombstone is no event");
-  return parse_event_message(*message.value, catalog_->schema);
+  return parse_event_message(strip_registry_prefix(*message.value), catalog_->schema);
 }
 
 Result<EventBatch> MessageConverter::convert_message(const SourceMessage& message) {
@@ -93,6 +94,11 @@ Status MessageConverter::check_compacted_record(const Record& record) const {
   if (record.operation == Operation::kUpsertEdge)
     return check_upsert(catalog_->schema.get_edge_type(record.edge_type));
   return {};
+}
+
+std::span<const std::size_t> MessageConverter::get_matched_entries(const EventBatch& events) const {
+  if (!mapper_ || events.event_count == 0) return {};
+  return mapper_->get_matched_entries();
 }
 
 bool MessageConverter::has_undeclared_node_delete(const EventBatch& events) const {

@@ -20,6 +20,8 @@ class MessageConverter {
   Status set_catalog(const CatalogPtr& catalog);
   // Fails if the message is invalid.
   Result<EventBatch> convert_message(const SourceMessage& message);
+  // The indexes of the mapping entries that gave `events`, the latest result of convert_message.
+  std::span<const std::size_t> get_matched_entries(const EventBatch& events) const;
   // Whether `events` may be applied only if the topic has one partition.
   bool has_undeclared_node_delete(const EventBatch& events) const;
 

@@ -1,28 +1,32 @@
 #include "api/kafka/message_mapper.h"
 
+#include "api/kafka/mapping_migration.h"
 #include "api/kafka/message_evaluator.h"
 #include "cypher/value/value_json.h"
 #include "model/json_fields.h"
 
 namespace epochgraph {
 
-struct MappedField {
+struct MappedExpression {
   std::string description;  // Its path in the mapping, and its text.
-  MappingExpression expression;
-  std::string property_key;    // For a property, its name as JSON and a colon.
-  std::string preceding_json;  // The event's text since the previous expression.
-  Value placeholder;           // For an id, a value of its type. Null for a property.
+  MappingExpression compiled;
+};
+
+// An id or a property.
+struct MappedField {
+  MappedExpression value;
+  std::optional<MappedExpression> condition;  // Of a partial update.
+  std::string property_key;                   // For a property, its name as JSON and a colon.
+  std::string preceding_json;                 // The event's text since the previous expression.
+  Value placeholder;              // A value of its type, with which the entry is validated.
+  bool checks_time_unit = false;  // Of an integer.
 };
 
 struct MappingEntry {
   std::string path;
-  std::optional<MappedField> condition;
-  std::optional<PlanExpression> filter_check;  // Of `condition`.
+  std::optional<MappedExpression> condition;
   std::vector<MappedField> fields;
   std::string trailing_json;
-  bool deletes_node = false;
-  std::size_t undecided_count = 0;  // Since its condition was last true or false.
-  bool is_reported = false;
 };
 
 namespace {
@@ -30,7 +34,6 @@ namespace {
 using simdjson::dom::element;
 constexpr ErrorCode kInvalid = ErrorCode::kInvalidRequest;
 constexpr std::size_t kMaxMappingBytes = 128 << 10;
-constexpr std::size_t kReportedUndecidedCount = 200;
 constexpr std::size_t kMaxEntryCount = 256;
 constexpr std::size_t kMaxEventBytes = std::size_t{16} << 20;  // Of one message, as JSON.
 
@@ -41,13 +44,6 @@ auto prefix_errors(std::string_view prefix, const Function& function) {
   } catch (const ErrorException& exception) {
     throw_error(kInvalid, "{}: {}", prefix, exception.what());
   }
-}
-
-// Call after an expression has given null.
-void throw_recorded_error() {
-  const NullCauses& causes = get_null_causes();
-  if (!causes.comparison_error.empty()) throw_error(kInvalid, "{}", causes.comparison_error);
-  if (!causes.conversion_error.empty()) throw_error(kInvalid, "{}", causes.conversion_error);
 }
 
 // Returns "" unless `json` is an object whose field `name` is a string.
@@ -82,19 +78,16 @@ EventBatch build_event(const MappingEntry& entry, const Schema& schema, std::siz
 // Knows only where an event has ids and properties. It copies the rest for the event parser.
 class EntryCompiler {
  public:
-  EntryCompiler(MessageEvaluator& evaluator, const Schema& schema)
-      : evaluator_(evaluator), schema_(schema) {}
+  EntryCompiler(MessageEvaluator& evaluator, const Schema& schema, bool is_legacy)
+      : evaluator_(evaluator), schema_(schema), is_legacy_(is_legacy) {}
 
   MappingEntry compile_entry(element json, std::size_t index) && {
     entry_.path = fmt::format("mapping[{}]", index);
-    entry_.deletes_node = get_text_field(json, "op") == "delete_node";
     visit_object(json, entry_.path, [&](std::string_view name, element value, const auto& path) {
       if (value.is_null()) return;
       if (name != "when") return compile_event_field(json, name, value, path);
       if (entry_.condition) throw_error(kInvalid, "{} repeats the field \"when\"", entry_.path);
-      entry_.condition = compile_field(value, path, ValueType::kBool);
-      if (value.is_string())
-        entry_.filter_check = evaluator_.compile_filter_check(value.get_string().value_unsafe());
+      entry_.condition = compile_expression(value, path, ValueType::kBool, !is_legacy_);
     });
     entry_.trailing_json = text_;
     build_event(entry_, schema_, kMaxEventBytes, text_,
@@ -121,10 +114,7 @@ class EntryCompiler {
       add_id(event, value, path);
     } else if (name == "props") {
       visit_object(value, path, [&](std::string_view key, element text, const auto& key_path) {
-        MappedField& field =
-            entry_.fields.emplace_back(compile_field(text, key_path, kPrintableType));
-        field.preceding_json = std::exchange(text_, {});
-        JsonWriter(field.property_key).write_key(key);
+        add_property(event, key, text, key_path);
       });
     } else if (name == "from" || name == "to") {
       visit_object(value, path, [&](std::string_view key, element text, const auto& key_path) {
@@ -138,15 +128,55 @@ class EntryCompiler {
   }
 
   // A JSON number, boolean or null is also the text of that literal.
-  MappedField compile_field(element json, const std::string& path, TypeSet expected_types) {
+  MappedExpression compile_expression(element json, const std::string& path, TypeSet expected_types,
+                                      bool checks_time_units) {
     if (json.is_object() || json.is_array())
       throw_error(kInvalid, "{} must be an expression in a string", path);
     const std::string text =
         json.is_string() ? std::string(json.get_string().value_unsafe()) : simdjson::minify(json);
-    MappedField field{fmt::format("{} ({})", path, quote_text(text))};
-    field.expression = prefix_errors(field.description,
-                                     [&] { return evaluator_.compile_text(text, expected_types); });
-    return field;
+    const std::string description = fmt::format("{} ({})", path, quote_text(text));
+    return {description, prefix_errors(description, [&] {
+              return evaluator_.compile_text(text, expected_types, checks_time_units);
+            })};
+  }
+
+  void add_property(element event, std::string_view name, element json, std::string path) {
+    // The event parser reports a name that is not in the schema.
+    const PropertyDefinition* definition = nullptr;
+    bool is_ttl_property = false;
+    if (const auto label = schema_.find_label(get_text_field(event, "label"))) {
+      const auto& properties = schema_.get_label(*label).properties;
+      if (const auto id = find_property(properties, name)) definition = &properties[id->value];
+    } else if (const auto type_id = schema_.find_edge_type(get_text_field(event, "type"))) {
+      const EdgeTypeDefinition& type = schema_.get_edge_type(*type_id);
+      if (const auto id = find_property(type.properties, name)) {
+        definition = &type.properties[id->value];
+        is_ttl_property = type.ttl && type.ttl->property == *id;
+      }
+    }
+    // A legacy mapping may correctly store a date in early 1970, but not an edge that has expired.
+    const bool checks_time_units = !is_legacy_ || is_ttl_property;
+    MappedField field{.preceding_json = std::exchange(text_, {})};
+    JsonWriter(field.property_key).write_key(name);
+    if (definition != nullptr) field.placeholder = Value::from_scalar({definition->type, 0, ""});
+    field.checks_time_unit = checks_time_units && field.placeholder.is_datetime();
+    if (json.is_object()) {
+      static constexpr JsonFields<2>::Names kNames = {"when", "value"};
+      const JsonFields<2> fields(json, kNames, path, kInvalid);
+      field.condition = compile_expression(fields.get_field(0), path + ".when", ValueType::kBool,
+                                           checks_time_units);
+      json = fields.get_field(1);
+      path += ".value";
+    }
+    field.value = compile_expression(json, path, kPrintableType, checks_time_units);
+    if (field.value.compiled.is_optional_read) {
+      throw_error(kInvalid,
+                  "{}: an absent field would remove the stored value. To keep it, write "
+                  "{{\"when\": \"has(PATH)\", \"value\": \"PATH\"}}; to remove it, write "
+                  "coalesce(optional(PATH), null)",
+                  field.value.description);
+    }
+    entry_.fields.push_back(std::move(field));
   }
 
   void add_id(element owner, element json, const std::string& path) {
@@ -158,18 +188,16 @@ class EntryCompiler {
     }
     const Value placeholder =
         type == ScalarType::kString ? Value::make_string("0") : Value::make_int(0);
-    add_field(compile_field(json, path, placeholder.get_type()));
-    entry_.fields.back().placeholder = placeholder;
-  }
-
-  void add_field(MappedField field) {
     writer_.write_raw("");
-    field.preceding_json = std::exchange(text_, {});
-    entry_.fields.push_back(std::move(field));
+    entry_.fields.push_back(
+        {.value = compile_expression(json, path, placeholder.get_type(), !is_legacy_),
+         .preceding_json = std::exchange(text_, {}),
+         .placeholder = placeholder});
   }
 
   MessageEvaluator& evaluator_;
   const Schema& schema_;
+  bool is_legacy_;
   MappingEntry entry_;
   std::string text_;
   JsonWriter writer_{text_};
@@ -177,13 +205,13 @@ class EntryCompiler {
 
 }  // namespace
 
-MessageMapper::MessageMapper(CatalogPtr catalog)
-    : evaluator_(std::make_unique<MessageEvaluator>(std::move(catalog))) {}
+MessageMapper::MessageMapper(CatalogPtr catalog, const MappingOptions& options)
+    : evaluator_(std::make_unique<MessageEvaluator>(std::move(catalog), options)) {}
 
 MessageMapper::~MessageMapper() = default;
 
-Result<std::unique_ptr<MessageMapper>> MessageMapper::compile_mapping(std::string_view mapping_json,
-                                                                      const CatalogPtr& catalog) {
+Result<std::unique_ptr<MessageMapper>> MessageMapper::compile_mapping(
+    std::string_view mapping_json, const CatalogPtr& catalog, const MappingOptions& options) {
   if (mapping_json.size() > kMaxMappingBytes) {
     return make_error(kInvalid, "\"mapping\" has {} bytes; the limit is {}", mapping_json.size(),
                       kMaxMappingBytes);
@@ -191,67 +219,34 @@ Result<std::unique_ptr<MessageMapper>> MessageMapper::compile_mapping(std::strin
   return catch_error([&] {
     simdjson::dom::parser parser;
     simdjson::dom::array entries;
-    if (parse_json(parser, mapping_json, kInvalid).get(entries) != simdjson::SUCCESS ||
+    const std::string json =
+        options.is_legacy ? get_or_throw(migrate_mapping(mapping_json)) : std::string(mapping_json);
+    if (parse_json(parser, json, kInvalid).get(entries) != simdjson::SUCCESS ||
         entries.size() == 0 || entries.size() > kMaxEntryCount) {
       throw_error(kInvalid, "\"mapping\" must be an array of 1 to {} entries", kMaxEntryCount);
     }
-    auto mapper = std::make_unique<MessageMapper>(catalog);
+    auto mapper = std::make_unique<MessageMapper>(catalog, options);
     for (const element entry : entries) {
-      if (const std::string_view text = get_text_field(entry, "when"); !text.empty())
-        mapper->evaluator_->add_field_usages(text);
-    }
-    for (const element entry : entries) {
-      mapper->entries_.push_back(EntryCompiler(*mapper->evaluator_, catalog->schema)
-                                     .compile_entry(entry, mapper->entries_.size()));
+      mapper->entries_.push_back(
+          EntryCompiler(*mapper->evaluator_, catalog->schema, options.is_legacy)
+              .compile_entry(entry, mapper->entries_.size()));
     }
     return mapper;
   });
 }
 
-std::optional<bool> MessageMapper::test_condition(const MappingEntry& entry) {
-  if (!entry.condition) return true;
-  const MappedField& condition = *entry.condition;
-  return prefix_errors(condition.description, [&] {
-    const std::optional<bool> truth =
-        convert_to_truth(evaluator_->evaluate_expression(condition.expression));
-    if (!truth) throw_recorded_error();
-    return truth;
+bool MessageMapper::test_condition(const std::optional<MappedExpression>& condition) {
+  return !condition || prefix_errors(condition->description, [&] {
+    return convert_to_truth(evaluator_->evaluate_plan(condition->compiled.plan)) == true;
   });
 }
 
-void MessageMapper::check_filters() {
-  for (const MappingEntry& entry : entries_) {
-    if (!entry.condition || !entry.filter_check) continue;
-    // The tracking may exceed the step limit, which alone must not make the message invalid.
-    get_null_causes() = {};
-    const Result<Value> truth =
-        catch_error([&] { return evaluator_->evaluate_tracked_expression(*entry.filter_check); });
-    if (!truth || !truth->is_null() || !get_null_causes().has_undecided_filter) continue;
-    prefix_errors(entry.condition->description, throw_recorded_error);
-    throw_error(kInvalid,
-                "{}: its WHERE reads a field that the message lacks, and no entry matches",
-                entry.condition->description);
-  }
-}
-
-void MessageMapper::find_undecided_condition() {
-  for (MappingEntry& entry : entries_) {
-    if (undecided_description_) return;
-    if (entry.condition && entry.undecided_count >= kReportedUndecidedCount &&
-        !std::exchange(entry.is_reported, true)) {
-      undecided_description_ = entry.condition->description;
-    }
-  }
-}
-
-// A null removes the stored value, so it has to come from the message or from the mapping's text.
 std::optional<Value> MessageMapper::evaluate_field(const MappedField& field) {
-  return prefix_errors(field.description, [&]() -> std::optional<Value> {
-    Value value = evaluator_->evaluate_expression(field.expression);
-    if (!value.is_null()) return value;
-    if (!field.placeholder.is_null()) throw_error(kInvalid, "the id is null");
-    throw_recorded_error();
-    if (get_null_causes().has_missing_field) return std::nullopt;
+  if (!test_condition(field.condition)) return std::nullopt;
+  return prefix_errors(field.value.description, [&] {
+    Value value = evaluator_->evaluate_plan(field.value.compiled.plan);
+    if (value.is_null() && field.property_key.empty()) throw_error(kInvalid, "the id is null");
+    if (field.checks_time_unit && value.is_int()) check_time_unit(value.get_int());
     return value;
   });
 }
@@ -263,34 +258,27 @@ Result<EventBatch> MessageMapper::map_message(const SourceMessage& message, cons
     evaluator_->load_message(message);
     EventBatch batch;
     std::size_t remaining_bytes = kMaxEventBytes;
-    // The first condition that neither matches the message nor rules it out.
-    const MappedField* undecided_condition = nullptr;
-    for (MappingEntry& entry : entries_) {
-      const std::optional<bool> matches = test_condition(entry);
-      if (matches && message.value) entry.undecided_count = 0;
-      if (!matches && message.value && entry.condition && get_null_causes().has_missing_field) {
-        if (undecided_condition == nullptr) undecided_condition = &*entry.condition;
-        ++entry.undecided_count;
-      }
-      if (!matches.value_or(false)) continue;
+    matched_entries_.clear();
+    for (const MappingEntry& entry : entries_) {
+      if (!test_condition(entry.condition)) continue;
+      matched_entries_.push_back(&entry - entries_.data());
       batch.records +=
           build_event(entry, schema, remaining_bytes, event_json_, compute_value).records;
       ++batch.event_count;
       remaining_bytes -= event_json_.size();
       if (event_writer != nullptr) event_writer->write_raw(event_json_);
     }
-    if (batch.event_count == 0 && undecided_condition != nullptr) {
-      throw_error(kInvalid, "{}: it reads a field that the message lacks, and no entry matches",
-                  undecided_condition->description);
-    }
-    if (undecided_condition != nullptr) find_undecided_condition();
-    if (batch.event_count == 0 && message.value) check_filters();
     return batch;
   });
 }
 
-bool MessageMapper::has_node_deletes() const {
-  return std::ranges::any_of(entries_, &MappingEntry::deletes_node);
+std::size_t count_mapping_entries(std::string_view mapping_json) {
+  simdjson::dom::parser parser;
+  simdjson::dom::array entries;
+  if (mapping_json.empty() ||
+      parser.parse(mapping_json.data(), mapping_json.size()).get(entries) != simdjson::SUCCESS)
+    return 0;
+  return entries.size();
 }
 
 }  // namespace epochgraph

@@ -5,10 +5,11 @@
 
 #include <memory>
 #include <optional>
+#include <span>
 #include <string>
-#include <utility>
 #include <vector>
 
+#include "api/kafka/message_format.h"
 #include "api/kafka/source_message.h"
 #include "base/json_writer.h"
 #include "cypher/value/value.h"
@@ -18,40 +19,38 @@
 namespace epochgraph {
 
 class MessageEvaluator;
+struct MappedExpression;
 struct MappedField;
 struct MappingEntry;
+
+// Returns 0 unless `mapping_json` is an array.
+std::size_t count_mapping_entries(std::string_view mapping_json);
 
 class MessageMapper {
  public:
   // Checks the expressions, and the names against the schema. Fails with kInvalidRequest.
   static Result<std::unique_ptr<MessageMapper>> compile_mapping(std::string_view mapping_json,
-                                                                const CatalogPtr& catalog);
+                                                                const CatalogPtr& catalog,
+                                                                const MappingOptions& options = {});
   // Has no entries.
-  explicit MessageMapper(CatalogPtr catalog);
+  MessageMapper(CatalogPtr catalog, const MappingOptions& options);
   ~MessageMapper();
 
   // Fails if the message is invalid. Also writes each event to `event_writer`, unless it is null.
   Result<EventBatch> map_message(const SourceMessage& message, const Schema& schema,
                                  JsonWriter* event_writer = nullptr);
-  bool has_node_deletes() const;
-  // Describes, once, a condition that a missing field has made null for many consecutive messages.
-  // They are valid if they match another entry.
-  std::optional<std::string> take_undecided_condition() {
-    return std::exchange(undecided_description_, {});
-  }
+  // The indexes of the entries that gave the events of the latest message, if it was valid.
+  std::span<const std::size_t> get_matched_entries() const { return matched_entries_; }
 
  private:
-  // Returns nothing if the condition is null.
-  std::optional<bool> test_condition(const MappingEntry& entry);
-  // Throws if a condition is false only because the WHERE of a list comprehension is undecided.
-  void check_filters();
-  void find_undecided_condition();
+  // True if `condition` is absent.
+  bool test_condition(const std::optional<MappedExpression>& condition);
   // Returns nothing for a property that the message leaves unchanged.
   std::optional<Value> evaluate_field(const MappedField& field);
 
   std::unique_ptr<MessageEvaluator> evaluator_;
   std::vector<MappingEntry> entries_;
-  std::optional<std::string> undecided_description_;
+  std::vector<std::size_t> matched_entries_;
   std::string event_json_;  // Keeps its capacity between events.
 };
 

@@ -28,7 +28,8 @@ struct PartitionBatch {
   std::optional<PartitionAnchor> anchor;  // Of next_offset.
   std::string records;
   std::vector<SkippedMessage> skipped_messages;
-  Epoch catalog_version;  // Under which `records` were encoded.
+  Epoch catalog_version;                    // Under which `records` were encoded.
+  std::vector<std::uint64_t> match_counts;  // By mapping entry, up to the last that matched.
 
   // What the batch counts toward max_source_pending_bytes.
   std::size_t get_byte_count() const {

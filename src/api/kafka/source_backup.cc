@@ -1,8 +1,10 @@
 #include "api/kafka/source_backup.h"
 
 #include <absl/strings/escaping.h>
+#include <absl/strings/str_replace.h>
 
 #include "api/kafka/client_properties.h"
+#include "api/kafka/mapping_migration.h"
 #include "rpc/recovery_record.h"
 #include "rpc/stream_state_messages.h"
 
@@ -85,6 +87,22 @@ Result<std::map<std::string, std::string>> format_saved_definitions(const Update
     definitions[name] = format_definition(*definition, identity);
   }
   return definitions;
+}
+
+std::string migrate_saved_definition(const std::string& name, const std::string& definition_json,
+                                     const Updates& metadata) {
+  // Only the backups of releases before 0.2.1 lack the record.
+  const auto record = std::ranges::find(metadata, make_definition_key(name), &MetadataUpdate::key);
+  if (record != metadata.end()) {
+    const Result<SourceDefinition> stored = decode_definition(record->value.value_or(""));
+    if (!stored || !stored->is_legacy) return definition_json;
+  }
+  Result<SourceDefinition> definition = parse_source_definition(definition_json);
+  if (!definition || definition->mapping.empty()) return definition_json;
+  const Result<std::string> mapping = migrate_mapping(definition->mapping);
+  if (!mapping) return definition_json;
+  // A saved definition is minified.
+  return absl::StrReplaceAll(definition_json, {{definition->mapping, *mapping}});
 }
 
 Result<Updates> make_restored_source_updates(const std::string& name,

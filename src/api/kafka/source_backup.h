@@ -17,6 +17,9 @@ bool is_restorable_source_key(std::string_view key);
 // For each source in `metadata` that is not deleted, the body of a PUT that resumes it.
 Result<std::map<std::string, std::string>> format_saved_definitions(
     const std::vector<MetadataUpdate>& metadata);
+// Migrates the mapping in the saved `definition_json` of the source `name`, if it is a legacy one.
+std::string migrate_saved_definition(const std::string& name, const std::string& definition_json,
+                                     const std::vector<MetadataUpdate>& metadata);
 
 // The updates that create a restored source: halted until the next PUT, and never caught up.
 // `definition_json` is used only without `definition_record`, which older backups lack.

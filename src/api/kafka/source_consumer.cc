@@ -232,6 +232,8 @@ void SourceConsumer::complete_batch(std::uint64_t id) {
   const PartitionBatch& batch = node.mapped().batch;
   counters_->event_count += batch.event_count;
   counters_->tombstone_count += batch.tombstone_count;
+  for (std::size_t index = 0; index < batch.match_counts.size(); ++index)
+    counters_->match_counts[index] += batch.match_counts[index];
   channel_->release_bytes(batch.get_byte_count());
   if (batches_.empty() || batches_.begin()->first > id) submit_error_.clear();
 }

@@ -31,6 +31,7 @@ struct SourceContext {
 struct SourceCounters {
   std::uint64_t event_count = 0;
   std::uint64_t tombstone_count = 0;
+  std::map<std::size_t, std::uint64_t> match_counts;  // By mapping entry.
   // Lowered when a batch is throttled for its own cost. It outlasts the consumer.
   std::size_t max_batch_bytes = SIZE_MAX;
   MonotonicTime batch_limit_expiry;

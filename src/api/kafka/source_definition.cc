@@ -33,13 +33,26 @@ enum Field : std::uint8_t {
   kAnchors,
   kMapping,
   kTombstones,
-  kNodeDeletes
+  kNodeDeletes,
+  kKeyFormat,
+  kValueFormat
 };
-using DefinitionFields = JsonFields<13>;
-constexpr DefinitionFields::Names kFieldNames = {
-    "brokers",          "topic",      "start",    "on_invalid", "counts_toward_age", "properties",
-    "allow_compaction", "cluster_id", "topic_id", "anchors",    "mapping",           "tombstones",
-    "node_deletes"};
+using DefinitionFields = JsonFields<15>;
+constexpr DefinitionFields::Names kFieldNames = {"brokers",
+                                                 "topic",
+                                                 "start",
+                                                 "on_invalid",
+                                                 "counts_toward_age",
+                                                 "properties",
+                                                 "allow_compaction",
+                                                 "cluster_id",
+                                                 "topic_id",
+                                                 "anchors",
+                                                 "mapping",
+                                                 "tombstones",
+                                                 "node_deletes",
+                                                 "key_format",
+                                                 "value_format"};
 
 // The error does not repeat `text`, since a broker list may have been given a password.
 Status validate_characters(std::string_view description, std::string_view text,
@@ -218,6 +231,12 @@ SourceDefinition parse_fields(const DefinitionFields& fields) {
                                   parse_optional_id(fields, kTopicId)};
   definition.saved_anchors = parse_optional_id(fields, kAnchors);
   if (fields.has_field(kMapping)) definition.mapping = simdjson::minify(fields.get_array(kMapping));
+  if (fields.has_field(kKeyFormat))
+    definition.key_format = parse_message_format("key_format", fields.get_string(kKeyFormat));
+  if (fields.has_field(kValueFormat))
+    definition.value_format = parse_message_format("value_format", fields.get_string(kValueFormat));
+  if (definition.value_format == MessageFormat::kText && definition.mapping.empty())
+    throw_error(kInvalid, R"("value_format": "text" needs a "mapping")");
   std::size_t byte_count = definition.mapping.size();
   for (const auto& [name, value] : definition.properties) byte_count += value.size();
   if (byte_count > kMaxDefinitionBytes) {
@@ -261,6 +280,10 @@ void write_definition_fields(JsonWriter& writer, const SourceDefinition& definit
   }
   write_rules(writer, definition.rules);
   writer.write_key("counts_toward_age").write_bool(definition.counts_toward_age);
+  if (definition.key_format != MessageFormat::kUndeclared)
+    writer.write_key("key_format").write_string(get_format_name(definition.key_format));
+  if (definition.value_format != MessageFormat::kUndeclared)
+    writer.write_key("value_format").write_string(get_format_name(definition.value_format));
   writer.write_key("mapping");
   definition.mapping.empty() ? writer.write_null() : writer.write_raw(definition.mapping);
   writer.write_key("properties").begin_object();

@@ -7,6 +7,7 @@
 #include <string_view>
 #include <vector>
 
+#include "api/kafka/message_format.h"
 #include "base/json_writer.h"
 #include "base/result.h"
 
@@ -61,7 +62,10 @@ struct SourceDefinition {
   MessageRules rules;
   // It was put before cluster version 4, and is stored in the format of release 0.2.1.
   bool is_legacy = false;
+  MessageFormat key_format = MessageFormat::kUndeclared;
+  MessageFormat value_format = MessageFormat::kUndeclared;
 
+  MappingOptions get_mapping_options() const { return {key_format, value_format, is_legacy}; }
   bool operator==(const SourceDefinition&) const = default;
 };
 

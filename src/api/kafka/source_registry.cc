@@ -74,8 +74,15 @@ MetadataUpdate make_replay_barrier(const EpochTimeline& timeline, std::string_vi
 }
 
 Status validate_mapping(const SourceDefinition& definition, const CatalogPtr& catalog) {
-  if (!definition.mapping.empty())
-    RETURN_IF_ERROR(MessageMapper::compile_mapping(definition.mapping, catalog));
+  if (definition.is_legacy && (definition.key_format != MessageFormat::kUndeclared ||
+                               definition.value_format != MessageFormat::kUndeclared)) {
+    return make_error(ErrorCode::kInvalidRequest,
+                      R"("key_format" and "value_format" need cluster version {})",
+                      kFourthClusterVersion);
+  }
+  if (definition.mapping.empty()) return {};
+  RETURN_IF_ERROR(MessageMapper::compile_mapping(definition.mapping, catalog,
+                                                 definition.get_mapping_options()));
   return {};
 }
 

@@ -53,6 +53,11 @@ SourceStatus compute_source_status(const ClusterView& view, const SourceState& s
   return status;
 }
 
+bool needs_mapping_review(const ClusterView& view, const SourceDefinition& definition) {
+  return definition.is_legacy && !definition.mapping.empty() &&
+         view.get_timeline().get_newest_catalog()->cluster_version >= kFourthClusterVersion;
+}
+
 void append_source_problems(const ClusterView& view, MonotonicTime now,
                             std::vector<std::string>& problems) {
   for (const std::string& name : list_source_names(view.get_timeline())) {
@@ -71,6 +76,12 @@ void append_source_problems(const ClusterView& view, MonotonicTime now,
       problems.push_back(fmt::format("source {} lags by {} ms", name, *status.lag_ms));
     }
     append_missing_declarations(*source, status.next_offsets.size(), problems);
+    if (needs_mapping_review(view, source->definition)) {
+      problems.push_back(fmt::format(
+          "source {0} has a migrated mapping, which treats fields as optional; review it with "
+          "`epochgraph source show {0}`, and put it again",
+          name));
+    }
     const MetadataTable& metadata = view.get_timeline().get_metadata();
     if (const std::int64_t count = count_quarantined_messages(metadata, name)) {
       problems.push_back(fmt::format(

@@ -20,8 +20,10 @@ struct SourceStatus {
 
 SourceStatus compute_source_status(const ClusterView& view, const SourceState& source,
                                    MonotonicTime now);
+// True if the mapping is migrated, and a PUT can replace it with one in the current language.
+bool needs_mapping_review(const ClusterView& view, const SourceDefinition& definition);
 // Describes each source that is halted, retrying or lagging, has quarantined messages, or needs a
-// declaration.
+// declaration or a review.
 void append_source_problems(const ClusterView& view, MonotonicTime now,
                             std::vector<std::string>& problems);
 

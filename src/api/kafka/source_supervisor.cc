@@ -2,6 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
+#include "api/kafka/message_mapper.h"
 #include "api/kafka/source_secrets.h"
 #include "api/kafka/source_status.h"
 #include "base/metric_writer.h"
@@ -181,6 +182,13 @@ void SourceSupervisor::collect_metrics(MetricSamples& samples) const {
                        watch.counters->event_count, labels);
     writer.add_counter("source_tombstones_total", "Null values that this gateway has skipped.",
                        watch.counters->tombstone_count, labels);
+    const std::size_t entry_count = count_mapping_entries(source->definition.mapping);
+    for (std::size_t index = 0; index < entry_count; ++index) {
+      writer.add_counter("source_mapping_matches_total",
+                         "Consumed messages that match an entry of the mapping.",
+                         watch.counters->match_counts[index],
+                         {{"source", name}, {"entry", std::to_string(index)}});
+    }
     writer.add_gauge("source_quarantined_messages",
                      "Messages that the source has passed without applying them.",
                      count_quarantined_messages(view.get_timeline().get_metadata(), name), labels);

@@ -183,7 +183,7 @@ class TopicReader {
     if (events && !is_sole_partition_confirmed_ && converter_.has_undeclared_node_delete(*events))
       RETURN_IF_ERROR(confirm_sole_partition(session, position));
     if (halted_message_) return make_resume_request();
-    events ? builder_.add_message(entry, *events)
+    events ? builder_.add_message(entry, *events, converter_.get_matched_entries(*events))
            : builder_.add_skipped_message(entry, events.get_error().code);
     // A mapping's records can be far larger than its messages.
     if (builder_.get_record_bytes() >= std::min(kMaxChunkBytes, channel_.get_max_batch_bytes()))

@@ -12,10 +12,11 @@
 namespace epochgraph {
 
 Result<BoundQuery> bind_query(std::string_view query_text, const Schema& schema,
-                              const SyntaxLimits& limits) {
+                              const SyntaxLimits& limits,
+                              std::span<const FunctionDefinition> extra_functions) {
   return catch_error([&] {
     const QuerySyntax syntax = Parser(query_text, limits).parse_statement();
-    return QueryBinder(query_text, schema).bind_statement(syntax);
+    return QueryBinder(query_text, schema, extra_functions).bind_statement(syntax);
   });
 }
 

@@ -13,8 +13,10 @@ namespace epochgraph {
 
 // Parses and binds; a pure function of its arguments. Fails with kInvalidQuery (with the fields
 // "line" and "column"), or with kLimitExceeded for a query that is too long or nested too deeply.
+// The text may also call `extra_functions`, which outlive the result.
 Result<BoundQuery> bind_query(std::string_view query_text, const Schema& schema,
-                              const SyntaxLimits& limits = {});
+                              const SyntaxLimits& limits = {},
+                              std::span<const FunctionDefinition> extra_functions = {});
 
 // Fails like bind_query, but only for causes that no schema can change.
 Status check_query_syntax(std::string_view query_text, const SyntaxLimits& limits);

@@ -1,5 +1,6 @@
 // Expressions: their variables, parameters, functions and static types.
 #include <absl/strings/ascii.h>
+#include <absl/strings/match.h>
 #include <algorithm>
 #include <cmath>
 #include <limits>
@@ -52,6 +53,14 @@ std::string describe_unknown_function(std::string_view name) {
                      name == "id" ? "; use the property id, or elementId()" : "");
 }
 
+Expression make_function_call(const FunctionDefinition* function,
+                              std::vector<Expression> arguments) {
+  return {.kind = ExpressionKind::kFunction,
+          .type = infer_function_type(*function, arguments),
+          .operands = std::move(arguments),
+          .function = function};
+}
+
 }  // namespace
 
 Expression make_literal_expression(Value value) {
@@ -59,11 +68,7 @@ Expression make_literal_expression(Value value) {
 }
 
 Expression make_call_expression(std::string_view name, std::vector<Expression> arguments) {
-  const FunctionDefinition* function = find_function(name);
-  return {.kind = ExpressionKind::kFunction,
-          .type = infer_function_type(*function, arguments),
-          .operands = std::move(arguments),
-          .function = function};
+  return make_function_call(find_function(name), std::move(arguments));
 }
 
 Expression make_all_predicate(VariableId variable, Expression list, Expression condition) {
@@ -289,6 +294,9 @@ Expression QueryBinder::bind_call(const ExpressionSyntax& syntax) {
     return bind_aggregate(syntax, *aggregate);
   }
   const FunctionDefinition* function = find_function(syntax.name);
+  for (const FunctionDefinition& candidate : extra_functions_) {
+    if (absl::EqualsIgnoreCase(std::string(candidate.name), syntax.name)) function = &candidate;
+  }
   if (function == nullptr) fail_at(syntax.offset, describe_unknown_function(syntax.name));
   if (syntax.is_distinct || syntax.has_star) {
     fail_at(syntax.offset, fmt::format("{}() accepts neither DISTINCT nor *", function->name));
@@ -331,7 +339,7 @@ Expression QueryBinder::bind_call(const ExpressionSyntax& syntax) {
     function = find_function(kCheckedNullIfFunction);
   }
   volatile_call_count_ += function->is_volatile ? 1 : 0;
-  Expression call = make_call_expression(function->name, std::move(arguments));
+  Expression call = make_function_call(function, std::move(arguments));
   if (function->name == "properties") {
     call.type = get_properties_type(call.operands[0].type, schema_);
   } else if (function->name == kSubscriptFunction) {

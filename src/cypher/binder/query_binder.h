@@ -30,8 +30,10 @@ inline constexpr std::string_view kGraphSource = "the graph";
 // Failures are thrown as ErrorException. Single use.
 class QueryBinder {
  public:
-  // `text` and `schema` outlive the binder.
-  QueryBinder(std::string_view text, const Schema& schema) : text_(text), schema_(schema) {}
+  // The arguments outlive the binder.
+  QueryBinder(std::string_view text, const Schema& schema,
+              std::span<const FunctionDefinition> extra_functions = {})
+      : text_(text), schema_(schema), extra_functions_(extra_functions) {}
 
   BoundQuery bind_statement(const QuerySyntax& syntax);
 
@@ -222,6 +224,7 @@ class QueryBinder {
 
   std::string_view text_;
   const Schema& schema_;
+  std::span<const FunctionDefinition> extra_functions_;
   BoundQuery query_;
   std::vector<VariableNotes> notes_;  // Indexed by VariableId.
   std::vector<Reference> references_;

@@ -27,8 +27,6 @@ inline constexpr std::string_view kConcatenateFunction = "<concatenate>";  // a 
 inline constexpr std::string_view kComparisonChainFunction = "<chain>";
 // Added to an operator of the chain whose operands must pass check_comparable_operands.
 inline constexpr std::int64_t kCheckedComparisonBit = 0x100;
-// One comparison of a mapping: the three arguments of a chain, followed by any others.
-inline constexpr std::string_view kMappingComparisonFunction = "<compare>";
 // (value, description): the value, unless it is a float.
 inline constexpr std::string_view kRejectFloatFunction = "<no_float>";
 // nullIf(), for arguments that must pass check_comparable_operands.

@@ -85,10 +85,6 @@ class Value {
     }
   }
 
-  // Behaves as any other null, whose tag is 0. Copies keep `tag`; the wire format omits it.
-  static Value make_tagged_null(std::uint32_t tag) {
-    return {0, make_tail(ValueType::kNull) | tag};
-  }
   static Value make_bool(bool value) { return {value ? 1U : 0U, make_tail(ValueType::kBool)}; }
   static Value make_int(std::int64_t value) {
     return {static_cast<std::uint64_t>(value), make_tail(ValueType::kInt)};
@@ -160,7 +156,6 @@ class Value {
 
   // Each getter requires the matching type. Views and references are valid while this Value is
   // neither moved, assigned nor destroyed.
-  std::uint32_t get_null_tag() const { return static_cast<std::uint32_t>(tail_); }
   bool get_bool() const { return word_ != 0; }
   std::int64_t get_int() const { return static_cast<std::int64_t>(word_); }
   double get_float() const { return std::bit_cast<double>(word_); }

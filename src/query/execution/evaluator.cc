@@ -52,13 +52,17 @@ class RandomScope {
   std::uint64_t seed_;
 };
 
-// True for a call with which a mapping has replaced a binary operator. The calls that come from a
-// chain or a simple CASE lack kCheckedComparisonBit, since those cost no steps for their operands.
-bool is_mapping_operator(const FunctionDefinition& function, std::span<const Value> arguments) {
-  return function.shares_result &&
-         (function.name == kMappingComparisonFunction ||
-          function.name == kComparisonChainFunction) &&
-         (arguments[1].get_int() & kCheckedComparisonBit) != 0;
+// The size of both operands of each comparison that the call makes.
+std::size_t count_compared_bytes(const FunctionDefinition& function,
+                                 std::span<const Value> arguments) {
+  if (!function.accepts_null) return 0;
+  if (function.name == "nullIf" || function.name == kCheckedNullIfFunction)
+    return arguments[0].get_byte_size() + arguments[1].get_byte_size();
+  if (function.name != kComparisonChainFunction) return 0;
+  std::size_t byte_count = 0;
+  for (std::size_t index = 2; index < arguments.size(); index += 2)
+    byte_count += arguments[index - 2].get_byte_size() + arguments[index].get_byte_size();
+  return byte_count;
 }
 
 }  // namespace
@@ -255,6 +259,8 @@ Value Evaluator::evaluate_case(const PlanExpression& expression) {
   for (std::size_t index = has_subject ? 1 : 0; index + 1 < operands.size(); index += 2) {
     const Value tested = evaluate(operands[index]);
     if (miss_count_ != previous_miss_count) return {};  // The branch is unknown.
+    if (has_subject)
+      count_steps((subject.get_byte_size() + tested.get_byte_size()) / kBytesPerStep);
     if (expression.function != nullptr) {
       check_comparable_operands(BinaryOperator::kEqual, subject, tested);
     }
@@ -278,6 +284,10 @@ Value Evaluator::evaluate_function(const PlanExpression& expression) {
     if (arguments.back().is_string()) {
       context_.functions.check_loop_time(argument_bytes);
       context_.charge_bytes(arguments.back().get_byte_size());
+      if (counts_string_arguments_ && !expression.function->stops_at_non_null &&
+          expression.function->name != kComparisonChainFunction) {
+        count_steps(arguments.back().get_byte_size() / kBytesPerStep);
+      }
     }
     if (expression.function->stops_at_non_null &&
         (!arguments.back().is_null() || miss_count_ != previous_miss_count)) {
@@ -287,8 +297,8 @@ Value Evaluator::evaluate_function(const PlanExpression& expression) {
   const std::size_t max_step_count =
       std::min<std::size_t>(context_.settings.max_expression_steps, SIZE_MAX / kBytesPerStep);
   context_.functions.max_range_bytes = max_step_count * kBytesPerStep;
-  if (is_mapping_operator(*expression.function, arguments))
-    count_steps((arguments[0].get_byte_size() + arguments[2].get_byte_size()) / kBytesPerStep);
+  if (const std::size_t byte_count = count_compared_bytes(*expression.function, arguments))
+    count_steps(byte_count / kBytesPerStep);
   if (expression.function->is_variadic && is_checked_regex_match(expression)) {
     charge_regex(arguments[0], arguments[2]);
   }

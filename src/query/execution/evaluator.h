@@ -37,6 +37,9 @@ class Evaluator {
     has_yielded_ = false;
   }
 
+  // For a caller without a deadline: a function's string arguments cost steps by their size.
+  void enable_string_argument_steps() { counts_string_arguments_ = true; }
+
   // Evaluates a whole expression. The result is meaningless if get_miss_count() increases.
   Value evaluate_root(const PlanExpression& expression);
   // Only on a storage server, and not inside another call. As evaluate_root, but it returns false,
@@ -95,6 +98,7 @@ class Evaluator {
   std::uint64_t miss_count_ = 0;
   bool has_yielded_ = false;
   std::size_t step_count_ = 0;
+  bool counts_string_arguments_ = false;
   // Loading the nodes of a result takes no steps of max_expression_steps: its size bounds it.
   bool is_materializing_ = false;
   ShortestPathFinder shortest_paths_;

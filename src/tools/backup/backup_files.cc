@@ -6,6 +6,7 @@
 
 #include <algorithm>
 
+#include "api/kafka/source_backup.h"
 #include "api/kafka/source_records.h"
 #include "base/codec.h"
 #include "base/json_writer.h"
@@ -144,7 +145,8 @@ std::string BackupManifest::format_sources() const {
       "Kafka sources, to resume with `epochgraph source put NAME FILE` after a restore. Replace "
       "each \"<redacted>\":\n";
   for (const auto& [name, definition_json] : sources) {
-    text += fmt::format("  {} {}\n", name, definition_json);
+    text += fmt::format("  {} {}\n", name,
+                        migrate_saved_definition(name, definition_json, extension.source_metadata));
   }
   return text;
 }

@@ -1,0 +1,39 @@
+// Where a mapping's expressions differ from a query's. A message has no declared types, and a null
+// removes a stored value, so an absent field, a failed conversion and a comparison that can never
+// match are errors. Errors are thrown as ErrorException.
+#pragma once
+
+#include <span>
+
+#include "cypher/binder/bound_query.h"
+
+namespace epochgraph {
+
+// The variables' ids in every bound expression of a mapping.
+enum MessageVariable : std::uint8_t {
+  kKeyVariable,
+  kValueVariable,
+  kTimestampVariable,
+  kMessageVariableCount
+};
+inline constexpr std::array<std::string_view, kMessageVariableCount> kMessageVariableNames = {
+    "key", "value", "timestamp"};
+
+inline constexpr std::string_view kHasFunction = "has";
+inline constexpr std::string_view kOptionalFunction = "optional";
+inline constexpr std::string_view kUncheckedFunction = "unchecked";
+
+// The three functions above, for the binder. add_runtime_checks replaces their calls.
+std::span<const FunctionDefinition> list_mapping_functions();
+
+bool is_call_of(const Expression& expression, std::string_view function_name);
+// True for `subject.name` and `subject[key]`.
+bool is_member_access(const Expression& expression);
+
+// With `checks_time_units`, a datetime that is made from a number must pass check_time_unit.
+void add_runtime_checks(Expression& expression, bool checks_time_units);
+
+// Fails for the timestamps that a number in another unit gives.
+void check_time_unit(TimestampMs timestamp);
+
+}  // namespace epochgraph

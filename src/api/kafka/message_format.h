@@ -1,0 +1,28 @@
+// How the bytes of a message's key and value are decoded.
+#pragma once
+
+#include <cstdint>
+#include <string_view>
+
+namespace epochgraph {
+
+// The numeric values are part of the stored format.
+enum class MessageFormat : std::uint8_t { kUndeclared, kJson, kText };
+
+// What a mapping depends on besides its entries.
+struct MappingOptions {
+  MessageFormat key_format = MessageFormat::kUndeclared;
+  MessageFormat value_format = MessageFormat::kUndeclared;
+  bool is_legacy = false;  // The entries need migrate_mapping.
+};
+
+// Throws ErrorException, whose message names `field_name`.
+MessageFormat parse_message_format(std::string_view field_name, std::string_view text);
+// Empty for kUndeclared.
+std::string_view get_format_name(MessageFormat format);
+
+// Removes the zero byte and the 4-byte schema id that a schema registry's serializer prepends. No
+// JSON text starts with a zero byte.
+std::string_view strip_registry_prefix(std::string_view bytes);
+
+}  // namespace epochgraph
