@@ -4,6 +4,7 @@ import tarfile
 from pathlib import Path
 from typing import Callable
 
+from harness.bulk_load import LoadShare
 from harness.client import format_events
 from harness.cluster import REPOSITORY, run_command
 from harness.events import delete_edge, delete_node, make_conditional, upsert_edge, upsert_node
@@ -13,7 +14,7 @@ EMPTY_CARD, CARD = ("Card", ""), ("Card", "c")
 BACKUP_PATH = REPOSITORY / "tests/fixtures/empty-ids-0.2.1.tar.xz"
 SCHEMA = {
     "nodes": {"Card": {"id": "string", "props": {"risk": "int"}}},
-    "edges": {"PAID": {"endpoints": [["Card", "Card"]], "id": "string"}},
+    "edges": {"PAID": {"endpoints": [["Card", "Card"]], "id": "string", "props": {}}},
 }
 EMPTY_ID_EVENTS = [
     upsert_node(EMPTY_CARD),
@@ -44,6 +45,15 @@ def test_empty_ids_are_kept_but_never_created(start_cluster: Callable, tmp_path:
     assert reply["skipped_count"] == 4
     assert client.fetch_rows(EDGE_QUERY) == []
     assert client.fetch_rows("MATCH (c) RETURN c.id") == [["c"]]
+
+
+def test_bulk_import_refuses_empty_ids(start_cluster: Callable) -> None:
+    client = start_cluster(partitions=1, replicas=1).create_client()
+    client.put_schema(SCHEMA)
+    share = LoadShare(client, SCHEMA, "load")
+    share.begin_load().get_success_body()
+    for event in EMPTY_ID_EVENTS:
+        assert "empty string" in share.post_run(0, [event]).body["error"]["message"]
 
 
 def test_ingest_divides_requests_with_too_many_node_deletes(

@@ -1,14 +1,17 @@
 """Merge rules and suppress_for make the graph independent of the order of events."""
 
 import copy
+import json
 import random
 import signal
 
 import pytest
 
+from cluster.test_kafka import kafka  # noqa: F401
 from harness.client import wait_until
 from harness.cluster import run_command, select_node
 from harness.events import delete_node, make_conditional, suppress_node, upsert_edge, upsert_node
+from harness.kafka_source import Source
 from harness.merge_model import (
     CARDS,
     DEVICES,
@@ -107,6 +110,19 @@ def test_suppression_is_counted_and_ends_at_the_later_deadline(start_cluster, tm
     client = source.create_client()
     assert client.append_events(upserts)["suppressed_count"] == 2
     assert client.fetch_rows(ID_QUERY) == [[DEVICE[1]]]
+
+
+def test_mapping_suppresses_a_node(shared_client, kafka):  # noqa: F811
+    kafka.create_topic("cards", 1)
+    source = Source(shared_client, "cards", kafka.brokers)
+    card = ("Card", "value.card")
+    upsert = upsert_node(card, total="1", tier="2", version="3")
+    source.put_definition(mapping=[{"when": "value.erased", **suppress_node(card)}, upsert])
+    messages = [{"card": "a", "erased": True}, {"card": "a"}, {"card": "b"}, {"card": "b"}]
+    kafka.produce_messages("cards", 0, [json.dumps(message).encode() for message in messages])
+    source.wait_for_offsets([4])
+    query = "MATCH (c:Card) RETURN c.id, c.total"
+    assert shared_client.fetch_rows(query, min_positions={"cards/0": 4}) == [["b", 2]]
 
 
 @pytest.mark.parametrize(

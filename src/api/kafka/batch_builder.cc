@@ -1,5 +1,7 @@
 #include "api/kafka/batch_builder.h"
 
+#include "model/record.h"
+
 namespace epochgraph {
 
 PartitionBatch& BatchBuilder::extend_batch(std::size_t partition, std::int64_t next_offset,
@@ -27,6 +29,7 @@ void BatchBuilder::add_message(const TopicEntry& message, const EventBatch& even
     ++batch.match_counts[index];
   }
   record_bytes_ += events.records.size();
+  node_delete_count_ += count_node_deletes(events.records);
 }
 
 void BatchBuilder::add_skipped_message(const TopicEntry& message, ErrorCode code) {
@@ -40,7 +43,7 @@ void BatchBuilder::advance_position(std::size_t partition, std::int64_t next_off
 }
 
 std::map<std::size_t, PartitionBatch> BatchBuilder::take_batches() {
-  record_bytes_ = 0;
+  record_bytes_ = node_delete_count_ = 0;
   return std::exchange(batches_, {});
 }
 

@@ -23,6 +23,7 @@ class BatchBuilder {
 
   // Of the batches that were not taken yet.
   std::size_t get_record_bytes() const { return record_bytes_; }
+  std::uint64_t get_node_delete_count() const { return node_delete_count_; }
   std::map<std::size_t, PartitionBatch> take_batches();
 
  private:
@@ -32,6 +33,7 @@ class BatchBuilder {
   std::vector<PartitionCursor>& cursors_;
   std::map<std::size_t, PartitionBatch> batches_;
   std::size_t record_bytes_ = 0;
+  std::uint64_t node_delete_count_ = 0;
 };
 
 }  // namespace epochgraph

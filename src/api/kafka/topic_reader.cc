@@ -14,6 +14,8 @@ constexpr Duration kPollTimeout = 50ms;
 constexpr Duration kLingerTime = 2ms;
 constexpr std::size_t kMaxChunkBytes = std::size_t{1} << 20;
 constexpr std::size_t kMaxChunkMessages = 4096;
+// Every partition of the graph applies each of them, all in one epoch.
+constexpr std::uint64_t kFullBatchNodeDeleteCount = 4096;
 
 Error make_stop_error() { return make_error(ErrorCode::kCancelled, "the consumer has stopped"); }
 
@@ -186,8 +188,10 @@ class TopicReader {
     events ? builder_.add_message(entry, *events, converter_.get_matched_entries(*events))
            : builder_.add_skipped_message(entry, events.get_error().code);
     // A mapping's records can be far larger than its messages.
-    if (builder_.get_record_bytes() >= std::min(kMaxChunkBytes, channel_.get_max_batch_bytes()))
+    if (builder_.get_record_bytes() >= std::min(kMaxChunkBytes, channel_.get_max_batch_bytes()) ||
+        builder_.get_node_delete_count() >= kFullBatchNodeDeleteCount) {
       post_batches();
+    }
     return {};
   }
 

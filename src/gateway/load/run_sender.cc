@@ -52,7 +52,8 @@ void RunSender::register_handlers() {
 Status RunSender::encode_run(const LoadRun& run, const Catalog& catalog, EncodedRun& encoded) {
   if (compute_run_checksum(run.number, run.records) != run.checksum)
     return make_error(ErrorCode::kInvalidRequest, "run {} does not match its checksum", run.number);
-  Result<SplitRun> split = split_run(run.records, catalog);
+  const bool is_restore = catalog.load && catalog.load->stream.starts_with(kRestoreStreamPrefix);
+  Result<SplitRun> split = split_run(run.records, catalog, /*allows_empty_ids=*/is_restore);
   if (!split) {
     return make_error(split.get_error().code, "run {}: {}", run.number, split.get_error().message);
   }

@@ -33,7 +33,9 @@ struct SplitRun {
 };
 
 // Fails with kInvalidRequest unless the record sequence `records` has only valid upserts.
-Result<SplitRun> split_run(std::string_view records, const Catalog& catalog);
+// Without `allows_empty_ids`, it also fails as check_new_ids does.
+Result<SplitRun> split_run(std::string_view records, const Catalog& catalog,
+                           bool allows_empty_ids = false);
 
 struct RunPiece {
   std::uint64_t run_number = 0;

@@ -59,7 +59,7 @@ struct PartitionPair {
     std::vector<RunPart> replicated_parts;
     for (const std::string& records : runs) {
       slice += make_slice(records, *catalog);
-      const SplitRun run = *split_run(records, *catalog);
+      const SplitRun run = *split_run(records, *catalog, /*allows_empty_ids=*/true);
       parts.push_back(run.partitions[kPartition.value]);
       replicated_parts.push_back(run.replicated);
     }

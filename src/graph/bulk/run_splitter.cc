@@ -19,7 +19,7 @@ class RunSplitter {
   explicit RunSplitter(const Catalog& catalog)
       : catalog_(catalog), packer_(catalog.schema), routes_(catalog.get_partition_count()) {}
 
-  SplitRun split_records(std::string_view records) {
+  SplitRun split_records(std::string_view records, bool allows_empty_ids) {
     SplitRun run;
     for (ByteReader reader(records); !reader.is_at_end(); ++run.row_count) {
       const std::string_view bytes = reader.read_string();
@@ -28,6 +28,7 @@ class RunSplitter {
         throw_error(ErrorCode::kInvalidRequest, "row {} of the run is not a valid upsert",
                     run.row_count);
       }
+      if (!allows_empty_ids) check_new_ids(record_, catalog_.schema);
       route_record(bytes);
     }
     for (std::vector<Route>& routes : routes_)
@@ -110,8 +111,9 @@ class RunSplitter {
 
 }  // namespace
 
-Result<SplitRun> split_run(std::string_view records, const Catalog& catalog) {
-  return catch_error([&] { return RunSplitter(catalog).split_records(records); });
+Result<SplitRun> split_run(std::string_view records, const Catalog& catalog,
+                           bool allows_empty_ids) {
+  return catch_error([&] { return RunSplitter(catalog).split_records(records, allows_empty_ids); });
 }
 
 }  // namespace epochgraph
