@@ -87,3 +87,5 @@ backups. The gateway encodes an accepted event once for each meaning that its ow
 
 - Within 250 seeds, the partition model test freed an index under a scan that had entered it at an epoch after the drop.
   Such an epoch now scans the label.
+- A type without wide ids has no time in its keys, so it needs no purge of its order. That was decided from the newest state. At seed 352,
+  the type's first wide id arrived during a scan, which its own replica then declined. The decision is now recorded at the drop.

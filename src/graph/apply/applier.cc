@@ -89,6 +89,9 @@ void Applier::read_schema() {
   for (std::size_t type = 0; type < schema.edge_types.size(); ++type) {
     merged_types_[type] = needs_merger(schema.edge_types[type].properties);
     dropped_types_[type] = schema.edge_types[type].is_dropped;
+    // The type's first wide id must not change the order of an epoch that is being scanned.
+    if (has_dropped_time(schema.edge_types[type]) && !store_.edge_ids[type].may_have_timed_keys())
+      store_.edge_orders.skip_purge(EdgeTypeId(static_cast<std::uint16_t>(type)));
   }
 }
 

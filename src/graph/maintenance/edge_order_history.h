@@ -21,6 +21,8 @@ class EdgeOrderHistory {
   // Only the first call of each counts.
   void begin_purge(EdgeTypeId type, UndoPosition position);
   void finish_purge(EdgeTypeId type, UndoPosition position);
+  // Makes every epoch have kPurgedOrder, because no key of `type` has a time.
+  void skip_purge(EdgeTypeId type) { purges_[type] = {kBeforeAll, kBeforeAll, kPurgedOrder}; }
 
   // For an epoch within a purge, it is a number that no other replica has.
   std::uint64_t find_order(EdgeTypeId type, UndoPosition epoch_end) const;

@@ -124,6 +124,19 @@ TEST_P(SchemaPurgerTest, CursorResumesOnlyOnAReplicaWithTheSameOrder) {
   EXPECT_EQ(amounts_.size(), kEdgeCount);
 }
 
+TEST_P(SchemaPurgerTest, CursorResumesAfterALaterEpochAddsAWideId) {
+  const std::unique_ptr<Partition> partition = create_partition();
+  scan_edges(*partition, 1);
+  const NodeReference node{LabelId(), Scalar::make_int(1)};
+  std::string records;
+  append_record({Operation::kUpsertEdge, node, node, EdgeTypeId(),
+                 GetParam().type == "string" ? Scalar::make_string("new")
+                                             : Scalar::make_int(std::int64_t{1} << 60)},
+                records);
+  partition->apply_epoch(Epoch(3), 0, nullptr, records);
+  EXPECT_TRUE(partition->get_snapshot(Epoch(2))->can_resume_edge_scan(EdgeTypeId(), cursor_));
+}
+
 TEST_P(SchemaPurgerTest, MovesRowsOnlyWithSpareMemory) {
   const std::unique_ptr<Partition> partition = create_partition();
   const MaintenanceLimits limits{.spare_bytes = 0, .may_purge_early = false};
