@@ -71,7 +71,12 @@ def fetch_source_status(cluster: Cluster) -> dict:
 
 
 def start_source(cluster: Cluster, brokers: str, schema_path: Path) -> None:
-    definition = {"brokers": brokers, "topic": TOPIC, "start": "earliest", "on_invalid": "halt"}
+    definition = {
+        "brokers": brokers,
+        "topic": TOPIC,
+        "start": "earliest",
+        "node_deletes": "ordered",
+    }
     definition["mapping"] = load_mapping(schema_path)
     cluster.send_request(SOURCE_PATH, "PUT", json.dumps(definition).encode())
     deadline = time.monotonic() + START_TIMEOUT_SECONDS

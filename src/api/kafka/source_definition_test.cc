@@ -1,5 +1,6 @@
 #include "api/kafka/source_definition.h"
 
+#include <absl/strings/escaping.h>
 #include <gmock/gmock.h>
 
 #include "api/kafka/client_properties.h"
@@ -110,6 +111,25 @@ TEST(ClientPropertiesTest, OneFetchOfEveryPartitionIsSmall) {
   // It arrives in time at 1 Mbit/s.
   EXPECT_LT(std::stoi(properties.at("fetch.max.bytes")) / 125,
             std::stoi(properties.at("socket.timeout.ms")));
+}
+
+TEST(SourceRecordsTest, DefinitionHasItsGoldenBytes) {
+  const SourceDefinition definition = *parse_with_fields(
+      R"("start": {"0": 5}, "on_invalid": "skip", "tombstones": "ignore", "node_deletes": "final",)"
+      R"("allow_compaction": {"A": ["p"]}, "key_format": "text", "value_format": "json",)"
+      R"("mapping": [])");
+  EXPECT_EQ(absl::BytesToHexString(encode_definition(definition)),
+            "0306623a39303932017402010a010000000000025b5d01010101014101017000000201");
+}
+
+TEST(SourceRecordsTest, StoredQuarantinePolicyReadsAsHalt) {
+  const auto make_record = [](std::string_view halts_on_invalid) {
+    return absl::HexStringToBytes(
+        fmt::format("0206623a39303932017402010a{}0100010000000000", halts_on_invalid));
+  };
+  const SourceDefinition definition = *decode_definition(make_record("00"));
+  EXPECT_EQ(definition.rules, MessageRules{.has_unlisted_compaction = true});
+  EXPECT_EQ(encode_definition(definition), make_record("01"));
 }
 
 TEST(SourceRecordsTest, NextOffsetsNeverMoveBackwards) {

@@ -41,6 +41,14 @@ class EpochChooser {
     return choose_within_bound(*entry, *options.max_staleness / 1ms);
   }
 
+  bool is_halted_source_beyond_bound() const {
+    const QueryOptions& options = constraints_.options;
+    const SourceWatermarks& watermarks = *timeline_.get_newest_entry().watermarks;
+    return options.max_staleness &&
+           compute_source_age_ms(watermarks.find_oldest_halted(options.fresh_sources)) >
+               *options.max_staleness / 1ms;
+  }
+
  private:
   bool is_readable(Epoch epoch) const {
     return epoch <= timeline_.get_closed_epoch() || timeline_.is_closing_stalled(now_) ||
@@ -95,11 +103,7 @@ class EpochChooser {
       if (entry != nullptr) entry = skip_stale_watermarks(*entry, limit_ms);
       if (entry != nullptr) return make_choice(*entry);
     }
-    const std::optional<OldestWatermark> halted =
-        timeline_.get_newest_entry().watermarks->find_oldest_halted(
-            constraints_.options.fresh_sources);
-    return {compute_source_age_ms(halted) > bound_ms ? EpochOutcome::kSourceHalted
-                                                     : EpochOutcome::kAwaitingFreshness};
+    return {EpochOutcome::kAwaitingFreshness};
   }
 
   EpochChoice make_choice(const TimelineEntry& entry, std::int64_t age_ms) const {
@@ -157,7 +161,11 @@ EpochChoice choose_epoch(const EpochConstraints& constraints, const EpochTimelin
     return {EpochOutcome::kUnknownSource};
   const EpochChooser chooser(constraints, timeline, freshness, now);
   const std::optional<Epoch>& at_epoch = constraints.options.at_epoch;
-  return at_epoch ? chooser.choose_exact_epoch(*at_epoch) : chooser.choose_recent_epoch();
+  if (at_epoch) return chooser.choose_exact_epoch(*at_epoch);
+  const EpochChoice choice = chooser.choose_recent_epoch();
+  if (choice.outcome != EpochOutcome::kChosen && chooser.is_halted_source_beyond_bound())
+    return {EpochOutcome::kSourceHalted};
+  return choice;
 }
 
 }  // namespace epochgraph

@@ -98,6 +98,8 @@ TEST_F(SourceAgeTest, HaltedSourceEndsTheWaitOnceItIsBeyondTheBound) {
       {{make_lease_key("orders"), encode_source_record(SourceLease{.halt_cause = "x"})}}, 51);
   EXPECT_EQ(choose({.max_staleness = 4s}).outcome, EpochOutcome::kChosen);
   EXPECT_EQ(choose({.max_staleness = 2s}).outcome, EpochOutcome::kSourceHalted);
+  EXPECT_EQ(choose({.min_positions = {{"orders/0", 9}}, .max_staleness = 2s}).outcome,
+            EpochOutcome::kSourceHalted);
 }
 
 TEST_F(SourceAgeTest, WatermarkBelowTheHorizonKeepsAnUpperBound) {
