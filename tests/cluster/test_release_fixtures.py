@@ -125,6 +125,8 @@ class Release:
 
     def append_events(self, client: Client) -> None:
         stored_edges = sorted((key for key in self.graph.edges if key[0] == "PAID"), key=repr)
+        # An upsert may not name the empty id, which these releases accepted.
+        stored_edges = [key for key in stored_edges if ("Card", "") not in key]
         events = [
             *(upsert_edge(*key, at=None, n=77) for key in stored_edges[::7]),
             *(upsert_node(("Account", index), n=77) for index in range(0, 38, 3)),
