@@ -172,14 +172,14 @@ TEST_F(MessageMapperTest, OperandsCostStepsByTheirSize) {
   const auto make_value = [](std::size_t size) {
     return fmt::format(R"({{"a": [{0}], "b": [{1}], "m": {{"c": [{1}], "s": "{2}"}}}})",
                        fmt::join(std::vector(1000, 1), ","), fmt::join(std::vector(size, 2), ","),
-                       std::string(16 * size, 'a'));
+                       std::string(16 * size, '0'));
   };
   for (const char* predicate :
        {"i IN value.b", "value.b <> value.m.c", "unchecked(value.b <> value.m.c)",
         "value.m.s CONTAINS 'ab'", "value.m.s =~ '.*b'", "value.b <= value.m.c < value.b",
         "CASE value.b WHEN value.m.c THEN false END", "nullIf(value.b, value.m.c) IS NOT NULL",
         "unchecked('b' < value.m.s < 'c')", "size(value.m.s) = i", "toFloatOrNull(value.m.s) = i",
-        "has(value.m[value.m.s])"}) {
+        "has(value.m[value.m.s])", "isEmpty(toFloatList([value.m.s]))"}) {
     const std::string condition = fmt::format("any(i IN value.a WHERE {})", predicate);
     EXPECT_EQ(test_condition(condition, {{}, make_value(10)}), "skipped") << predicate;
     EXPECT_THAT(test_condition(condition, {{}, make_value(1000)}), HasSubstr("(100000) steps"))

@@ -52,6 +52,13 @@ class RandomScope {
   std::uint64_t seed_;
 };
 
+// False for a comparison, which count_compared_bytes covers.
+bool may_scan_strings(const FunctionDefinition& function, const Value& argument) {
+  if (argument.is_list()) return function.name.ends_with("List");  // As toFloatList().
+  return argument.is_string() && !function.stops_at_non_null &&
+         function.name != kComparisonChainFunction;
+}
+
 // The size of both operands of each comparison that the call makes.
 std::size_t count_compared_bytes(const FunctionDefinition& function,
                                  std::span<const Value> arguments) {
@@ -284,11 +291,9 @@ Value Evaluator::evaluate_function(const PlanExpression& expression) {
     if (arguments.back().is_string()) {
       context_.functions.check_loop_time(argument_bytes);
       context_.charge_bytes(arguments.back().get_byte_size());
-      if (counts_string_arguments_ && !expression.function->stops_at_non_null &&
-          expression.function->name != kComparisonChainFunction) {
-        count_steps(arguments.back().get_byte_size() / kBytesPerStep);
-      }
     }
+    if (counts_string_arguments_ && may_scan_strings(*expression.function, arguments.back()))
+      count_steps(arguments.back().get_byte_size() / kBytesPerStep);
     if (expression.function->stops_at_non_null &&
         (!arguments.back().is_null() || miss_count_ != previous_miss_count)) {
       return std::move(arguments.back());
