@@ -117,7 +117,7 @@ def test_mapping_suppresses_a_node(shared_client, kafka):  # noqa: F811
     source = Source(shared_client, "cards", kafka.brokers)
     card = ("Card", "value.card")
     upsert = upsert_node(card, total="1", tier="2", version="3")
-    source.put_definition(mapping=[{"when": "value.erased", **suppress_node(card)}, upsert])
+    source.put_definition(mapping=[{"when": "has(value.erased)", **suppress_node(card)}, upsert])
     messages = [{"card": "a", "erased": True}, {"card": "a"}, {"card": "b"}, {"card": "b"}]
     kafka.produce_messages("cards", 0, [json.dumps(message).encode() for message in messages])
     source.wait_for_offsets([4])
