@@ -135,7 +135,7 @@ class History:
     def get_id(self, label: str, index: int) -> Any:
         if LABELS[label] == "int":
             return -index if index % 6 == 5 else index
-        return ["a", "b", "ab" * 12, "", "é"][index] if index < 5 else f"b{index}"
+        return ["a", "b", "ab" * 12, " ", "é"][index] if index < 5 else f"b{index}"
 
     def choose_id(self, label: str) -> Any:
         is_hub = self.random.random() < self.hub_share
