@@ -125,7 +125,7 @@ def make_node_deletes(first_id: int, count: int) -> list[dict]:
 
 
 def test_node_deletes_are_charged_for_each_replica(start_limited_cluster) -> None:
-    limited = start_limited_cluster(24, retention_ms=500)
+    limited = start_limited_cluster(24, retention_ms=500, max_broadcast_deletes=24 * 250_000)
     limited.append_events([upsert_node(("A", index)) for index in range(20_000)])
     limited.limit_growth(20 * MIB)
     reply = limited.post_events(make_node_deletes(0, 250_000), timeout_ms=5000)
@@ -146,7 +146,7 @@ def test_ingest_divides_requests_that_do_not_fit(start_limited_cluster, tmp_path
 
 
 def test_committed_node_deletes_are_applied_in_parts(start_limited_cluster) -> None:
-    limited = start_limited_cluster(24)
+    limited = start_limited_cluster(24, max_broadcast_deletes=24 * 250_000)
     limited.append_events(
         [upsert_edge("NOTED", ("A", index), ("A", -1), index) for index in range(1000)]
     )
