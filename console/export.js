@@ -40,6 +40,7 @@ export function exportCsv({ request, reply }) {
     ["params", JSON.stringify(request.params)],
     ["epoch", reply.epoch],
     ["epoch_time", reply.epoch_time],
+    ...(reply.unconfirmed_time ? [["unconfirmed_time", reply.unconfirmed_time]] : []),
     [],
     reply.columns,
     ...reply.rows,
@@ -48,8 +49,9 @@ export function exportCsv({ request, reply }) {
   downloadFile(`result-epoch-${formatValue(reply.epoch)}.csv`, "text/csv", BYTE_ORDER_MARK + text);
 }
 
-export function exportJson({ request, reply: { epoch, epoch_time, columns, rows, profile } }) {
-  downloadJson("result", request, { epoch, epoch_time, columns, rows, profile });
+export function exportJson({ request, reply }) {
+  const { epoch, epoch_time, unconfirmed_time, columns, rows, profile } = reply;
+  downloadJson("result", request, { epoch, epoch_time, unconfirmed_time, columns, rows, profile });
 }
 
 /** JSON.stringify omits the fields that `element` lacks, which leaves the API's node or edge. */

@@ -126,6 +126,7 @@ export class ResultView {
       `epoch ${formatValue(reply.epoch)}${reply.closed ? "" : " (not closed)"} · age `,
       this.#age,
       ` · round trip ${Math.round(roundTripMs)} ms`,
+      reply.unconfirmed_time ? ` · unconfirmed time ${reply.unconfirmed_time}` : "",
     );
     const caption = truncateText(formatRequest(request), MAX_QUERY_CAPTION_LENGTH);
     getElement("result-query").replaceChildren(createElement("code", { title: caption }, caption));

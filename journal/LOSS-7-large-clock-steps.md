@@ -36,3 +36,5 @@ fail until an operator confirms the time, and edges past their TTL stay visible 
 
 **What remains.** A wrong step within the limit is still adopted. A tester of this fix found
 [LOSS-41](LOSS-41-epoch-time-ahead.md), [WRONG-34](WRONG-34-clocks-behind-the-log.md) and [PROMISE-28](PROMISE-28-clock-usage.md).
+
+[Reading at the unconfirmed time](unconfirmed-time.md) later removed the cost for gaps of up to 6.5 hours.

@@ -102,6 +102,13 @@ groups:
         annotations:
           summary: More than 1% of queries fail for a cause on the server.
 
+      - alert: EpochgraphTimeUnconfirmed
+        expr: max by (job) (epochgraph_sequencer_is_time_unconfirmed) > 0
+        for: 2m
+        labels: {severity: critical}
+        annotations:
+          summary: Epoch time differs from the sequencers' clocks, and either may be wrong.
+
       - alert: EpochgraphDiskLow
         expr: min by (job, node) (epochgraph_disk_available_bytes / epochgraph_disk_size_bytes) < 0.15
         for: 5m

@@ -76,6 +76,8 @@ std::string format_result_table(const JsonDocument& reply) {
                   format_value(reply["epoch"].value()), get_text(reply["epoch_time"]),
                   age_ms < kUnknownAgeMs ? fmt::format("{} ms", age_ms) : "unknown",
                   reply["closed"].get_bool() ? "" : ", not closed");
+  if (reply["unconfirmed_time"].is_string())
+    output += fmt::format("Read at the unconfirmed time {}\n", get_text(reply["unconfirmed_time"]));
   for (const char* key : {"positions", "profile"}) {
     if (reply[key].is_object()) output += format_named_values(key, reply[key].get_object());
   }

@@ -85,6 +85,8 @@ struct EdgeScan {
   bool is_descending = false;
   // Also visits the rows that the owner of Catalog::merging_node has collected so far.
   bool includes_merge_copies = false;
+  // Also skips the edges that expire up to this long after the epoch's timestamp. Not negative.
+  std::int64_t time_offset_ms = 0;
 };
 
 // Nodes that a label scan may skip: it can still visit some of them.

@@ -265,7 +265,8 @@ void Snapshot::advance_neighbor_count(const EdgeScan& scan, std::size_t max_edge
   charge_work(budget, kNodeCost);
   const NodeRecord* record = find_edge_record(scan);
   const AdjacencyList* list = record != nullptr ? record->find_list(scan.list) : nullptr;
-  const EdgeScan ascending{scan.node, scan.list, scan.neighbor, scan.edge_id, scan.filters};
+  EdgeScan ascending{scan.node, scan.list, scan.neighbor, scan.edge_id, scan.filters};
+  ascending.time_offset_ms = scan.time_offset_ms;
   if (list == nullptr) count.phase = kCounting;
   if (count.phase == kStart) {
     count.result = count_window_neighbors(*store_, *state_, *record, ascending, list->tree, budget);

@@ -312,15 +312,23 @@ bool Leader::is_epoch_full() const {
          open_.batches.size() >= kFullEpochBatchCount;
 }
 
-void Leader::record_time_confirmation() {
-  const bool was_unconfirmed = metadata_.find_value(kUnconfirmedTimeKey).has_value();
-  const bool is_unconfirmed = clock_.is_unconfirmed(was_unconfirmed);
+TimestampMs Leader::advance_time(const GroupTime& group, MonotonicTime now) {
+  const TimeState previous = read_time_state(metadata_);
+  const TimestampMs timestamp = clock_.advance_timestamp(group, open_.min_timestamp, now, previous);
+  TimeState next = clock_.get_state();
+  if (get_log_version() < kFourthClusterVersion) next = {.is_unconfirmed = next.is_unconfirmed};
   // Until the leader is ready, the metadata may lack entries of earlier terms.
-  if (is_unconfirmed == was_unconfirmed && (is_ready() || !is_unconfirmed)) return;
-  MetadataUpdate update{std::string(kUnconfirmedTimeKey)};
-  if (is_unconfirmed) update.value.emplace();
-  metadata_.admit_updates({update});
-  open_.metadata.push_back(std::move(update));
+  std::vector<MetadataUpdate> updates = make_time_updates(previous, next, is_ready());
+  metadata_.admit_updates(updates);
+  std::ranges::move(updates, std::back_inserter(open_.metadata));
+  return timestamp;
+}
+
+// A raised cluster version applies once it is committed. Before the first entry is applied, the
+// catalog is that of the configuration file, which does not know the cluster's version.
+ClusterVersion Leader::get_log_version() const {
+  return history.get_last_epoch() == Epoch() ? kFirstClusterVersion
+                                             : history.get_catalog().cluster_version;
 }
 
 void Leader::adapt_catalog_to_records(MonotonicTime now) {
@@ -355,8 +363,7 @@ bool Leader::seal_epoch(MonotonicTime now) {
   const Epoch horizon = std::min(history.find_epoch_at_time(closed_time - settings.retention_ms),
                                  history.get_state().closed_epoch);
   last_epoch_ = get_open_epoch();
-  const TimestampMs timestamp = clock_.advance_timestamp(*group_time, open_.min_timestamp, now);
-  record_time_confirmation();
+  const TimestampMs timestamp = advance_time(*group_time, now);
   if (open_.catalog) {
     open_.catalog->version = last_epoch_;
     catalog_ = std::make_shared<const Catalog>(*open_.catalog);
@@ -375,10 +382,7 @@ bool Leader::seal_epoch(MonotonicTime now) {
   std::string payload;
   payload.reserve(open_.byte_count + 2 * kBatchHeaderBytes);
   ByteWriter writer(payload);
-  // A raised cluster version applies once it is committed. Before the first entry is applied, the
-  // catalog is that of the configuration file, which does not know the cluster's version.
-  entry.encode(writer, history.get_last_epoch() == Epoch() ? kFirstClusterVersion
-                                                           : history.get_catalog().cluster_version);
+  entry.encode(writer, get_log_version());
 
   pacer_.record_seal(last_epoch_, has_open_content(), now);
   const raft::LogIndex index =

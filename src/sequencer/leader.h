@@ -125,8 +125,10 @@ class Leader : private LeaderDependencies {
   bool is_epoch_full() const;
   // True if a member waits for the open epoch to rejoin.
   bool has_rejoin_content() const;
-  // Makes the open epoch set or remove kUnconfirmedTimeKey, as `clock_` requires.
-  void record_time_confirmation();
+  // Returns the open epoch's timestamp, and adds the changes of its TimeState to its metadata.
+  TimestampMs advance_time(const GroupTime& group, MonotonicTime now);
+  // The version whose formats the open epoch may use.
+  ClusterVersion get_log_version() const;
   // Makes the catalog changes that the open epoch's records require.
   void adapt_catalog_to_records(MonotonicTime now);
   bool seal_epoch(MonotonicTime now);

@@ -64,13 +64,26 @@ ClusterStatusReply SequencerMember::make_status() const {
 TimestampMs SequencerMember::estimate_epoch_time() const {
   const GroupTime group =
       peers_.compute_group_time(raft_.get_log().get_voters()).value_or(GroupTime());
-  return std::max(history_.get_state().timestamp,
-                  group.majority_time.value_or(clock_.get_filtered_time()));
+  TimestampMs time = clock_.get_filtered_time();
+  // The votes of members that are down follow the last epoch, which is old if there is no leader.
+  if (group.majority_time && group.is_majority_running()) {
+    time = *group.majority_time;
+  } else if (time == kMinTimestampMs) {
+    // This member has not measured the time since the last epoch.
+    time = group.is_majority_running() ? group.min_wall_time : clock_.get_wall_time();
+  }
+  return std::max(history_.get_state().timestamp, time);
 }
 
 void SequencerMember::add_clock_status(ClusterStatusReply& status) const {
   const TimestampMs epoch_time = estimate_epoch_time();
-  if (history_.get_state().metadata.find_value(kUnconfirmedTimeKey) != nullptr) {
+  const TimeState state = read_time_state(PendingMetadata(history_.get_state()));
+  if (state.offset_ms > 0) {
+    status.clock_problems.push_back(fmt::format(
+        "epoch time is unconfirmed and {} s behind most sequencers' clocks, so queries read at "
+        "the time of the clocks, and expired edges stay in memory that much longer; {}",
+        (state.offset_ms + 500) / 1000, kTimeConfirmationAdvice));
+  } else if (state.is_unconfirmed) {
     status.clock_problems.push_back(
         fmt::format("epoch time is unconfirmed, so queries that read the current time fail; {}",
                     kTimeConfirmationAdvice));
@@ -78,8 +91,9 @@ void SequencerMember::add_clock_status(ClusterStatusReply& status) const {
   for (SequencerStatus& member : status.sequencers) {
     member.clock = peers_.get_clock_status(member.server, epoch_time);
     const std::int64_t skew_ms = member.clock.skew_ms;
-    // A member with an empty disk knows no epoch time.
-    if (epoch_time <= 0 || std::abs(skew_ms) <= kMaxHealthySkewMs) continue;
+    // A skew that equals the time offset is reported above.
+    if (std::min(std::abs(skew_ms), std::abs(skew_ms - state.offset_ms)) <= kMaxHealthySkewMs)
+      continue;
     status.clock_problems.push_back(
         fmt::format("clock skew: the clock of sequencer {} is {} s {} epoch time ({})",
                     history_.get_catalog().topology.find_server(member.server)->name,
@@ -110,6 +124,8 @@ void SequencerMember::collect_metrics(MetricSamples& samples) const {
   add_gauge("cluster_version", "The cluster version.", status.cluster_version);
   add_gauge("clock_skew_seconds", "This member's wall clock minus epoch time.",
             static_cast<double>(clock_.get_wall_time() - estimate_epoch_time()) / 1000);
+  add_gauge("is_time_unconfirmed", "1 while epoch time is unconfirmed.",
+            history_.get_state().metadata.find_value(kUnconfirmedTimeKey) != nullptr);
   add_gauge("log_bytes", "Size of the retained log.", raft_.get_log().get_bytes_after(0));
   add_gauge("unclosed_bytes", "Size of the log after the closed epoch.", status.unclosed_bytes);
   add_gauge("held_bytes", "Size of early and throttled batches.", status.held_bytes);

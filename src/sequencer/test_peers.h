@@ -149,6 +149,7 @@ class FakeGateway {
 
   Catalog catalog;
   std::optional<Epoch> epoch;
+  TimestampMs timestamp = 0;  // Of `epoch`.
   Epoch first_epoch;
   ClusterVersion first_cluster_version = 0;
   Epoch closed_epoch;
@@ -185,6 +186,7 @@ class FakeGateway {
 
   void apply_summary(const EpochSummary& summary) {
     epoch = summary.epoch;
+    timestamp = summary.timestamp;
     update_time_ = context_.loop.get_time();
     if (summary.catalog) catalog = *summary.catalog;
     for (const auto& [stream, position] : summary.positions) positions[stream] = position;

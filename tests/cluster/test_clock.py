@@ -2,15 +2,17 @@
 
 import signal
 import time
+from collections.abc import Callable
 from pathlib import Path
 
-from clients.test_bolt_protocol import BEGIN, RUN, BoltConnection
+from clients.test_bolt_protocol import BEGIN, DISCARD, RUN, BoltConnection
 from harness.client import wait_until
-from harness.cluster import run_command
+from harness.cluster import Cluster, run_command
 from harness.events import upsert_edge
 from harness.model import format_timestamp, parse_timestamp
 from history.clocks import NodeClocks
 
+HOUR_S = 3600
 YEAR_S = 365 * 86_400
 SCHEMA = {
     "nodes": {"A": {"id": "int"}},
@@ -108,6 +110,45 @@ def test_wrong_clocks_after_a_reboot_expire_nothing(start_cluster, tmp_path: Pat
     wait_until(lambda: client.post_query("RETURN datetime()").status == 200, "confirmed time")
     assert abs(client.fetch_rows("RETURN timestamp()")[0][0] - get_time_ms()) < 60_000
     assert client.fetch_rows(count_query) == [[1]]
+
+
+def test_queries_follow_clocks_that_are_hours_ahead_and_their_correction(
+    start_cluster: Callable[..., Cluster], tmp_path: Path
+) -> None:
+    cluster = start_cluster(partitions=1, replicas=1)
+    client = cluster.create_client()
+    client.put_schema(SCHEMA)
+    client.append_events([upsert_edge("E", ("A", 1), ("A", 2), at=get_time_ms(-23 * HOUR_S))])
+    sequencers = cluster.get_nodes("sequencer")
+    cluster.signal_nodes([node["id"] for node in sequencers], signal.SIGKILL)
+    for node in sequencers:
+        (Path(node["data_dir"]) / "sequencer/clock").unlink()
+    clocks = NodeClocks(tmp_path / "clocks")
+    clocks.set_offset("host", 2 * HOUR_S)
+    run_command(
+        "cluster", "start", "--dir", cluster.directory, env=clocks.build_environment("host")
+    )
+    cluster.wait_until_healthy()
+
+    start_ms = get_time_ms(2 * HOUR_S)
+    epoch = client.append_events([upsert_edge("E", ("A", 1), ("A", 3), at=start_ms)])["epoch"]
+    query = "MATCH ()-[r]->() RETURN count(r), timestamp()"
+    body = client.post_query(query, min_epoch=epoch).get_success_body()
+    read_time = parse_timestamp(body["unconfirmed_time"])
+    assert body["rows"] == [[1, read_time]]
+    assert start_ms - 60_000 < read_time < get_time_ms(2 * HOUR_S) + 60_000
+    assert parse_timestamp(body["epoch_time"]) < get_time_ms() + 60_000
+    with BoltConnection(cluster) as connection:
+        connection.send_request(RUN, query, {}, {})
+        assert b"unconfirmed_time" in connection.send_request(DISCARD, {"n": -1})
+
+    clocks.set_offset("host", 0)
+
+    def has_both_edges() -> bool:
+        reply = client.post_query(query)
+        return reply.status == 200 and reply.body["rows"][0][0] == 2
+
+    wait_until(has_both_edges, "the return of the hidden edge")
 
 
 def test_epoch_time_far_ahead_of_the_clocks_drops_no_new_edge(

@@ -4,39 +4,19 @@
 
 #include "gateway/view/cluster_view.h"
 #include "model/schema_json.h"
-#include "tests/simulation/simulated_cluster.h"
+#include "tests/simulation/cluster_test_fixture.h"
 
 namespace epochgraph::simulation {
 namespace {
 
 constexpr std::uint64_t kMegabit = 125'000;
 
-class SingleFaultTest : public testing::Test {
+class SingleFaultTest : public ClusterTestFixture {
  protected:
   SingleFaultTest() {
     run_for(2s);
     submit_command(ExtendSchema{*parse_schema_json(make_schema_json())});
     run_for(12s);
-  }
-
-  void run_for(Duration duration) { simulator.scheduler.run_for(duration); }
-  Gateway& get_gateway(std::size_t index = 0) { return *cluster.find_gateway(gateways[index]); }
-
-  template <typename T, typename Start>
-  T wait_for_result(Start start) {
-    std::optional<T> result;
-    start([&](T value) { result = std::move(value); });
-    simulator.scheduler.run_until([&] { return result.has_value(); }, 120s);
-    return std::move(result).value();
-  }
-
-  void submit_command(const Command& command) {
-    for (int attempt = 0; attempt < 50; ++attempt, run_for(200ms)) {
-      if (wait_for_result<Result<Epoch>>(
-              [&](auto callback) { get_gateway().submit_command(command, 2s, callback); }))
-        return;
-    }
-    FAIL() << "the command was refused 50 times";
   }
 
   IngestRequest make_request(int event_count, std::int64_t note_bytes) {
@@ -48,16 +28,6 @@ class SingleFaultTest : public testing::Test {
     return request;
   }
 
-  Result<QueryResponse> run_query(std::string_view text, const QueryOptions& options = {}) {
-    return wait_for_result<Result<QueryResponse>>(
-        [&](auto callback) { get_gateway().execute_queries({{{text}}, options}, callback); });
-  }
-
-  ClusterSummary fetch_status() {
-    return wait_for_result<ClusterSummary>(
-        [&](auto callback) { get_gateway().fetch_status(callback); });
-  }
-
   // What was sent to a paused machine arrives only after a retransmission timeout.
   void freeze_gateway(Duration duration) {
     for (const ServerId member : sequencers) simulator.network.block_link(member, gateways[0]);
@@ -67,11 +37,6 @@ class SingleFaultTest : public testing::Test {
     cluster.resume_server(gateways[0]);
   }
 
-  Simulator simulator{1};
-  History history{1, 60s};
-  SimulatedCluster cluster{simulator, history, {}, {}};
-  const std::vector<ServerId> gateways = cluster.get_gateway_ids();
-  const std::vector<ServerId> sequencers = cluster.get_topology().get_sequencers();
   std::uint64_t last_seq = 0;
 };
 

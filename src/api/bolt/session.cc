@@ -348,19 +348,22 @@ void Session::send_summary(const OpenResult& result) {
   const bool has_bookmark = !transaction_->is_explicit;
   const bool has_positions = transaction_->options.query.include_positions;
   const bool has_fresh_sources = !label.fresh_sources.empty();
+  const bool has_time_offset = label.time_offset_ms > 0;
   const bool has_profile = !result.rows.profile.is_null();
   send_message(Tag::kSuccess, [&](PackStreamWriter& writer) {
     const auto write_entry = [&](std::string_view key, const Value& value) {
       write_value(writer.write_string(key), value, label.catalog->schema, value_format_);
     };
     writer.begin_map(7 + has_bookmark + has_positions + has_fresh_sources + has_profile +
-                     is_notification_enabled_);
+                     has_time_offset + is_notification_enabled_);
     writer.write_string("type").write_string("r").write_string("t_last").write_integer(0);
     writer.write_string("db").write_string(transaction_->database);
     writer.write_string("epoch").write_integer(static_cast<std::int64_t>(label.epoch.value));
     writer.write_string("age_ms").write_integer(label.age_ms);
     writer.write_string("closed").write_bool(label.is_closed);
     write_entry("epoch_time", Value::make_datetime(label.epoch_time));
+    if (has_time_offset)
+      write_entry("unconfirmed_time", Value::make_datetime(label.get_read_time()));
     if (has_profile) write_entry("epochgraph_profile", result.rows.profile);
     if (has_bookmark) {
       writer.write_string("bookmark")

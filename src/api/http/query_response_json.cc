@@ -85,6 +85,8 @@ void QueryResponseWriter::write_label() {
   const SnapshotLabel& label = response_.label;
   writer_.write_key("epoch").write_unsigned(label.epoch.value);
   writer_.write_key("epoch_time").write_string(format_epoch_time(label.epoch_time));
+  if (label.time_offset_ms > 0)
+    writer_.write_key("unconfirmed_time").write_string(format_timestamp(label.get_read_time()));
   writer_.write_key("age_ms").write_integer(label.age_ms);
   writer_.write_key("closed").write_bool(label.is_closed);
   if (!label.fresh_sources.empty()) {

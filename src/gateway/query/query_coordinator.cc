@@ -355,6 +355,7 @@ void QueryCoordinator::start_statements(std::uint64_t id, Request& request,
   SnapshotLabel& label = request.response.label;
   label.epoch = choice.entry->epoch;
   label.epoch_time = choice.entry->timestamp;
+  label.time_offset_ms = choice.entry->time_offset_ms;
   label.age_ms = choice.age_ms;
   request.aged_time = choice.aged_time;
   request.lost_ms = view_.get_freshness().get_lost_ms();
@@ -374,7 +375,10 @@ void QueryCoordinator::start_statements(std::uint64_t id, Request& request,
 void QueryCoordinator::continue_statements(std::uint64_t id, Request& request, std::size_t index,
                                            bool may_run_now, MonotonicTime now) {
   const SnapshotLabel& label = request.response.label;
-  const QuerySnapshot snapshot{label.epoch, label.epoch_time, label.age_ms};
+  const QuerySnapshot snapshot{.epoch = label.epoch,
+                               .epoch_time = label.epoch_time,
+                               .age_ms = label.age_ms,
+                               .time_offset_ms = label.time_offset_ms};
   // A client that sets a staleness bound is on a hot path. Waiting out its timeout on a silent
   // partition would also delay the replies behind this one.
   const Duration max_silence =
@@ -391,7 +395,7 @@ void QueryCoordinator::continue_statements(std::uint64_t id, Request& request, s
     }
     PendingStatement& statement = request.statements[index];
     if (!statement.plan) continue;
-    if (request.is_time_unconfirmed &&
+    if (request.is_time_unconfirmed && label.time_offset_ms == 0 &&
         reads_current_time(statement.plan->query, statement.text, statement.parameters)) {
       statement.plan = nullptr;
       request.response.results[index] =

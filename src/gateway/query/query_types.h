@@ -72,6 +72,10 @@ struct SnapshotLabel {
   std::vector<StreamSeq> positions;        // Sorted by stream; only with `include_positions`.
   CatalogPtr catalog;                      // Names the labels, types and properties of the values.
   std::vector<std::string> fresh_sources;  // As in the options.
+  // Positive if the statements read at an unconfirmed time, this long after `epoch_time`.
+  std::int64_t time_offset_ms = 0;
+
+  TimestampMs get_read_time() const { return epoch_time + time_offset_ms; }
 };
 
 struct StatementResult : QueryResult {

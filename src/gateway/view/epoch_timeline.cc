@@ -95,8 +95,9 @@ void EpochTimeline::append_epoch(EpochSummary& summary, MonotonicTime now) {
   for (MetadataUpdate& update : summary.metadata) metadata_.apply_update(std::move(update));
   if (!watermarks || !summary.metadata.empty())
     watermarks = SourceWatermarks::read_metadata(metadata_, watermarks);
+  const std::optional<std::string_view> time_mark = metadata_.find_value(kUnconfirmedTimeKey);
   entries_.push_back({summary.epoch, summary.timestamp, newest_catalog_, now, std::move(watermarks),
-                      metadata_.find_value(kUnconfirmedTimeKey).has_value(), is_empty});
+                      time_mark.has_value(), is_empty, parse_time_offset(time_mark)});
   if (summary.positions.empty()) return;
   const auto lock = streams_->lock_for_writing();
   StreamMap& histories = streams_->histories;

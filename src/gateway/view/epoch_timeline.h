@@ -38,7 +38,8 @@ struct TimelineEntry {
   MonotonicTime receive_time;
   std::shared_ptr<const SourceWatermarks> watermarks;  // Not null.
   bool is_time_unconfirmed = false;                    // See kUnconfirmedTimeKey.
-  bool is_empty = false;  // Changes no stream position, metadata or catalog.
+  bool is_empty = false;            // Changes no stream position, metadata or catalog.
+  std::int64_t time_offset_ms = 0;  // See kUnconfirmedTimeKey.
 };
 
 struct StreamChange {

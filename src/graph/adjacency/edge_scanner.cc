@@ -62,7 +62,10 @@ EdgeScanner::EdgeScanner(const Store& store, const EpochState& state, const Node
     if (filter.values.empty() || !filter.range.lower.is_null() || !filter.range.upper.is_null())
       add_filter(column, filter.range, filter.accepts_null);
   }
-  if (const auto ttl = store.make_ttl_filter(scan.list.edge_type, state)) filters_.push_back(*ttl);
+  if (auto ttl = store.make_ttl_filter(scan.list.edge_type, state)) {
+    ttl->range.min += scan.time_offset_ms;
+    filters_.push_back(*ttl);
+  }
 }
 
 void EdgeScanner::add_filter(std::size_t column, const ValueRange& range, bool accepts_null) {

@@ -40,8 +40,10 @@ class QueryExecution::Implementation {
     clear();
     plan_ = std::move(plan);
     context_.plan = plan_.get();
-    context_.functions = {&plan_->catalog->schema, snapshot.epoch, snapshot.epoch_time,
-                          snapshot.age_ms, snapshot.random_seed};
+    context_.functions = {&plan_->catalog->schema, snapshot.epoch,
+                          snapshot.epoch_time + snapshot.time_offset_ms, snapshot.age_ms,
+                          snapshot.random_seed};
+    context_.time_offset_ms = snapshot.time_offset_ms;
     context_.edge_count = context_.node_count = 0;
     context_.functions.can_move_to_worker = thread_ == ExecutionThread::kEventLoop;
     context_.begin_slice(0);

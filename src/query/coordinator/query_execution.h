@@ -34,6 +34,8 @@ struct QuerySnapshot {
   TimestampMs epoch_time = 0;
   std::int64_t age_ms = 0;
   std::uint64_t random_seed = 0;  // Of rand(). It should differ between executions.
+  // Added to `epoch_time` for the current time and for the expiry of edges. Not negative.
+  std::int64_t time_offset_ms = 0;
 };
 
 struct SubRequest {

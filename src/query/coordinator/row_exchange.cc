@@ -233,7 +233,8 @@ void RowExchange::send_batch(RowBatch& batch, bool includes_text, const RowBatch
                                batch.first_operator,
                                page_bytes_,
                                has_all_rows_,
-                               table_.zone_overrides.get_bytes()};
+                               table_.zone_overrides.get_bytes(),
+                               context_.time_offset_ms};
     encode_request_header(writer, header);
     encode_global_slots(writer, plan.stages[stage_index_].global_slots[batch.first_operator],
                         frame_);

@@ -41,6 +41,7 @@ struct ExecutionContext {
   const QuerySettings& settings;
   const QueryPlan* plan = nullptr;
   FunctionContext functions;
+  std::int64_t time_offset_ms = 0;        // Of QuerySnapshot. functions.epoch_time includes it.
   LocalPartitions* partitions = nullptr;  // Null on the coordinator.
   WorkBudget budget = 0;                  // Of the current slice.
   // The steps that expressions may still take in this slice, in which they cannot pause.

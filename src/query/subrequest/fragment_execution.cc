@@ -174,7 +174,10 @@ class FragmentExecution::Implementation final : public PipelineHost {
     }
     require_well_formed(zone_usage_.load_overrides(header.zone_overrides));
     context_.plan = plan_.get();
-    context_.functions = {&plan_->catalog->schema, target.epoch, target.epoch_time};
+    const TimestampMs read_time = target.epoch_time + header.time_offset_ms;
+    require_well_formed(header.time_offset_ms == 0 || read_time <= kMaxTimestampMs);
+    context_.functions = {&plan_->catalog->schema, target.epoch, read_time};
+    context_.time_offset_ms = header.time_offset_ms;
     context_.edge_count = context_.node_count = 0;
     const std::size_t payload_bytes = reader.get_remaining().size();
     frame_.resize(plan_->slots.size());

@@ -256,6 +256,7 @@ bool GraphReader::expand_edges(const ExpandOperator& expand, const Snapshot& sna
   is_expanding_ = true;
   const absl::Cleanup end_expansion = [&] { is_expanding_ = false; };
   EdgeScan& scan = edge_scan_;
+  scan.time_offset_ms = context_.time_offset_ms;
   scan.node = frame_[expand.source].get_node_key();
   scan.neighbor.reset();
   if (expand.is_target_bound) {

@@ -15,6 +15,7 @@ constexpr std::uint8_t kDigestTag = 0xff;
 // The flags of a request.
 constexpr std::uint8_t kAllRowsFlag = 1;
 constexpr std::uint8_t kZoneOverridesFlag = 2;
+constexpr std::uint8_t kTimeOffsetFlag = 4;
 
 // Reads a row up to its values.
 std::optional<OperatorCursor> decode_cursor(ByteReader& reader) {
@@ -133,9 +134,12 @@ void encode_request_header(ByteWriter& writer, const RequestHeader& header) {
     end = encode_varint(field, end);
   }
   *end++ = static_cast<char>((header.has_all_rows ? kAllRowsFlag : 0) |
-                             (header.zone_overrides.empty() ? 0 : kZoneOverridesFlag));
+                             (header.zone_overrides.empty() ? 0 : kZoneOverridesFlag) |
+                             (header.time_offset_ms == 0 ? 0 : kTimeOffsetFlag));
   writer.write_raw({buffer.data(), end});
   if (!header.zone_overrides.empty()) writer.write_string(header.zone_overrides);
+  if (header.time_offset_ms != 0)
+    writer.write_varint(static_cast<std::uint64_t>(header.time_offset_ms));
 }
 
 RequestHeader decode_request_header(ByteReader& reader) {
@@ -154,7 +158,12 @@ RequestHeader decode_request_header(ByteReader& reader) {
   const std::uint8_t flags = reader.read_byte();
   header.has_all_rows = (flags & kAllRowsFlag) != 0;
   if ((flags & kZoneOverridesFlag) != 0) header.zone_overrides = reader.read_string();
-  require_well_formed(reader.is_ok() && flags <= (kAllRowsFlag | kZoneOverridesFlag));
+  if ((flags & kTimeOffsetFlag) != 0) {
+    header.time_offset_ms = static_cast<std::int64_t>(reader.read_varint());
+    require_well_formed(header.time_offset_ms > 0 && header.time_offset_ms <= kMaxTimestampMs);
+  }
+  require_well_formed(reader.is_ok() &&
+                      flags <= (kAllRowsFlag | kZoneOverridesFlag | kTimeOffsetFlag));
   return header;
 }
 

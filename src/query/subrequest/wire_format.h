@@ -1,7 +1,7 @@
 // The bytes of a sub-request and of its reply. Integers are varints.
 //
 //   request = version fingerprint plan_hash text stage first_operator page_bytes flags
-//             [zone-overrides] global-values [next-stage-global-values] [random_seed]
+//             [zone-overrides] [time_offset] global-values [next-stage-global-values] [random_seed]
 //             {partition row | partition_count definition}
 //   row     = length (operator * 2 + has_cursor) [cursor] live-values
 //   reply   = [kZoneDigests length zone-digests] body         (see cypher/value/zone_usage.h)
@@ -62,6 +62,7 @@ struct RequestHeader {
   bool has_all_rows = false;
   // Empty unless a reply to this query had the digest of other rules than the gateway's.
   std::string_view zone_overrides;
+  std::int64_t time_offset_ms = 0;  // Of QuerySnapshot. Always 0 below cluster version 4.
 };
 
 void encode_request_header(ByteWriter& writer, const RequestHeader& header);

@@ -7,6 +7,7 @@
 #include "rpc/unconfirmed_time.h"
 #include "sequencer/clock/clock_filter.h"
 #include "sequencer/clock/epoch_clock.h"
+#include "sequencer/membership/peer_exchange.h"
 #include "sequencer/test_cluster.h"
 #include "wal/chunk_file.h"
 
@@ -336,6 +337,107 @@ TEST_F(ClockTest, EpochTimeAheadOfTheClocksRunsAtHalfSpeedAndRecovers) {
   set_offset(0s);
   cluster.run_for(8s);
   expect_epoch_time(0s);
+}
+
+class TimeOffsetTest : public ClockTest {
+ protected:
+  void power_off_hosts(Duration downtime) {
+    cluster.run_for(1s);
+    for (const ServerId id : kMembers) {
+      cluster.cut_power(id);
+      write_clock_file_of_earlier_boot(id);
+    }
+    cluster.run_for(downtime);
+  }
+  void start_members(std::span<const ServerId> ids) {
+    for (const ServerId id : ids) ASSERT_TRUE(cluster.start_sequencer(id));
+    cluster.run_for(5s);
+  }
+  // Checks that the read time increases, and is the true time, in the epochs of `duration`.
+  void check_read_times(Duration duration) {
+    const FakeGateway& gateway = cluster.get_gateway();
+    for (Duration elapsed{}; elapsed < duration; elapsed += 1ms) {
+      const std::optional<Epoch> previous_epoch = gateway.epoch;
+      const TimestampMs previous_time = get_read_time();
+      cluster.run_for(1ms);
+      if (gateway.epoch == previous_epoch) continue;
+      ASSERT_GT(get_read_time(), previous_time);
+      ASSERT_LT(get_read_time() - get_true_time(), 100);
+    }
+    EXPECT_LT(get_true_time() - get_read_time(), 100);
+  }
+  TimestampMs get_read_time() {
+    FakeGateway& gateway = cluster.get_gateway();
+    return gateway.timestamp +
+           parse_time_offset(gateway.metadata[std::string(kUnconfirmedTimeKey)]);
+  }
+};
+
+TEST_F(TimeOffsetTest, ReadTimeIsContinuousWhenEpochTimeAdoptsASmallGap) {
+  power_off_hosts(5min);
+  start_members(kMembers);
+  EXPECT_TRUE(is_time_unconfirmed());
+  check_read_times(1s);
+  check_read_times(30s);
+  expect_epoch_time(0s);
+  EXPECT_THAT(cluster.fetch_status().clock_problems, IsEmpty());
+}
+
+TEST_F(TimeOffsetTest, ReadTimeSurvivesAnElectionAndOneWrongClock) {
+  power_off_hosts(20min);
+  start_members(kMembers);
+  const ServerId stopped_member = cluster.wait_for_leader();
+  cluster.cut_power(stopped_member);
+  check_read_times(5s);
+  for (const ServerId id : kMembers) {
+    for (const Duration error : {Duration(-20min), Duration(-1min), Duration(1h)}) {
+      cluster.simulator.get_server(id).conditions.wall_clock_offset = error;
+      check_read_times(2s);
+    }
+    set_offset(0s);
+    check_read_times(1s);
+  }
+}
+
+TEST_F(TimeOffsetTest, SilentMembersDoNotConfirmTheTime) {
+  power_off_hosts(20min);
+  start_members(kMembers);
+  const ServerId leader = cluster.wait_for_leader();
+  cluster.simulator.network.message_filter = [&](ServerId, ServerId receiver, MessageType type,
+                                                 std::string_view) {
+    return receiver != leader || type != PeerUpdate::kType;
+  };
+  check_read_times(3s);
+  cluster.simulator.network.message_filter = nullptr;
+  check_read_times(1s);
+  EXPECT_TRUE(is_time_unconfirmed());
+}
+
+TEST_F(TimeOffsetTest, StatusWithoutALeaderReportsOnlyTrueSkew) {
+  // The first entries reach a snapshot, so a member knows an epoch time without a leader.
+  cluster.run_for(150s);
+  power_off_hosts(80s);
+  for (const ServerId id : std::span(kMembers).first(2)) {
+    start_members(std::array{id});
+    ASSERT_FALSE(cluster.find_leader());
+    cluster.get_gateway().hint.leader = kMembers[0];
+    const ClusterStatusReply status = cluster.fetch_status();
+    ASSERT_GT(status.committed_epoch, Epoch());
+    EXPECT_THAT(status.clock_problems, Each(testing::Not(HasSubstr("clock skew"))));
+    EXPECT_LT(std::abs(status.sequencers[0].clock.skew_ms), 100);
+  }
+  cluster.simulator.get_server(kMembers[1]).conditions.wall_clock_offset = 1min;
+  cluster.run_for(1s);
+  EXPECT_THAT(cluster.fetch_status().clock_problems,
+              testing::Contains(HasSubstr("n2 is 60 s ahead")));
+}
+
+TEST(TimeStateTest, MetadataHasAStableFormat) {
+  const std::vector<MetadataUpdate> updates = make_time_updates({}, {true, 65'000, 65'000}, true);
+  ASSERT_THAT(updates, SizeIs(2));
+  EXPECT_EQ(updates[0].key, "clock/unconfirmed");
+  EXPECT_EQ(updates[1].key, "clock/last_offset");
+  EXPECT_THAT(updates, Each(testing::Field(&MetadataUpdate::value, "65000")));
 }
 
 TEST(NewClusterClockTest, SlowMinorityThatStartsFirstDoesNotSetTheTime) {

@@ -13,6 +13,23 @@ namespace {
 constexpr Duration kMaxStepDuration = (kStepDelayMs + 2 * kClockToleranceMs) * 1ms;
 // A burst of epochs may take epoch time this far ahead of the clocks.
 constexpr std::int64_t kMaxLeadMs = 20;
+// The most by which one gap raises the time offset: six hours without power, and the hosts' boot.
+constexpr std::int64_t kMaxOffsetIncreaseMs = (6h + 30min) / 1ms;
+// The read time may be this far ahead of the clocks, so that jitter rarely changes the time offset.
+constexpr std::int64_t kMaxReadLeadMs = 50;
+
+// `gap_ms` is the wall clocks minus the new timestamp. With `min_offset_ms`, the read time would
+// be 1 ms after that of the previous epoch.
+TimeState make_unconfirmed_state(const TimeState& previous, std::int64_t gap_ms,
+                                 std::int64_t min_offset_ms) {
+  if (gap_ms <= 0 || gap_ms > previous.last_offset_ms + kMaxOffsetIncreaseMs)
+    return {.is_unconfirmed = true, .last_offset_ms = previous.last_offset_ms};
+  std::int64_t offset_ms = previous.offset_ms;
+  if (offset_ms < gap_ms || offset_ms > gap_ms + kMaxReadLeadMs) offset_ms = gap_ms;
+  // Only a correction of the clocks makes the read time decrease.
+  if (min_offset_ms - gap_ms <= kClockToleranceMs) offset_ms = std::max(offset_ms, min_offset_ms);
+  return {.is_unconfirmed = true, .offset_ms = offset_ms, .last_offset_ms = offset_ms};
+}
 
 Error make_early_expiry_error(std::int64_t lead_ms, const EdgeTypeDefinition& type) {
   return make_error(ErrorCode::kUnavailable,
@@ -24,8 +41,22 @@ Error make_early_expiry_error(std::int64_t lead_ms, const EdgeTypeDefinition& ty
 
 }  // namespace
 
+// A voter that is down votes for epoch time, which must not end a gap. While the time is
+// unconfirmed, the estimate therefore changes only as far as the running voters prove it wrong.
+TimestampMs EpochClock::estimate_wall_time(const GroupTime& group, const TimeState& previous,
+                                           MonotonicTime now) const {
+  if (!previous.is_unconfirmed || (previous.offset_ms == 0 && !advance_time_))
+    return group.majority_wall_time;
+  const std::int64_t gap_ms = previous.offset_ms > 0 ? previous.offset_ms : -lead_ms_;
+  const std::int64_t elapsed_ms =
+      now.time_since_epoch() / 1ms - advance_time_.value_or(now).time_since_epoch() / 1ms;
+  return std::clamp(timestamp_ + gap_ms + elapsed_ms, group.min_wall_time, group.max_wall_time);
+}
+
 TimestampMs EpochClock::advance_timestamp(const GroupTime& group, TimestampMs min_timestamp,
-                                          MonotonicTime now) {
+                                          MonotonicTime now, const TimeState& previous) {
+  const TimestampMs wall_time = estimate_wall_time(group, previous, now);
+  const TimestampMs min_read_time = timestamp_ + previous.offset_ms + 1;
   TimestampMs time = timestamp_;
   if (group.majority_time) {
     time = *group.majority_time;
@@ -40,17 +71,22 @@ TimestampMs EpochClock::advance_timestamp(const GroupTime& group, TimestampMs mi
   const std::int64_t min_advance_ms = advance_time_ ? (now - *advance_time_) / 2ms : 0;
   timestamp_ =
       std::max({timestamp_ + std::max<std::int64_t>(min_advance_ms, 1), time, min_timestamp});
+  // Epoch time that has caught up with the clocks continues from the last read time.
+  if (min_read_time - timestamp_ <= 2 * kMaxReadLeadMs)
+    timestamp_ = std::max(timestamp_, min_read_time);
   advance_time_ = now;
   min_seal_time_ = timestamp_ - time > kMaxLeadMs ? now + 2ms : now;
 
-  lead_ms_ = timestamp_ - group.majority_wall_time;
+  lead_ms_ = timestamp_ - wall_time;
   if (lead_ms_ >= -kMaxHealthySkewMs && lead_ms_ <= kMinLargeStepMs) {
     gap_start_time_.reset();
   } else if (!gap_start_time_) {
     gap_start_time_ = now;
   }
-  has_unexplained_gap_ =
-      gap_start_time_ && (!group.majority_time || now - *gap_start_time_ > kMaxStepDuration);
+  const bool is_unconfirmed = gap_start_time_ && (previous.is_unconfirmed || !group.majority_time ||
+                                                  now - *gap_start_time_ > kMaxStepDuration);
+  state_ = is_unconfirmed ? make_unconfirmed_state(previous, -lead_ms_, min_read_time - timestamp_)
+                          : TimeState();
   return timestamp_;
 }
 

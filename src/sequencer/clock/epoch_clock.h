@@ -7,6 +7,7 @@
 #include "base/result.h"
 #include "base/time.h"
 #include "model/schema.h"
+#include "sequencer/clock/time_state.h"
 
 namespace epochgraph {
 
@@ -17,6 +18,11 @@ struct GroupTime {
   // The latest time of a verified clock.
   std::optional<TimestampMs> latest_time;
   TimestampMs majority_wall_time = 0;
+  // The bounds of the majority's wall time, whatever the clocks of the voters that are down show.
+  TimestampMs min_wall_time = kMinTimestampMs;
+  TimestampMs max_wall_time = kMaxTimestampMs;
+
+  bool is_majority_running() const { return min_wall_time > kMinTimestampMs; }
 };
 
 class EpochClock {
@@ -25,16 +31,14 @@ class EpochClock {
   void set_timestamp(TimestampMs timestamp) { timestamp_ = timestamp; }
   TimestampMs get_timestamp() const { return timestamp_; }
 
-  // Returns the next epoch's timestamp, which is at least `min_timestamp`.
+  // Returns the next epoch's timestamp, which is at least `min_timestamp`. `previous` is the log's
+  // state at the last timestamp.
   TimestampMs advance_timestamp(const GroupTime& group, TimestampMs min_timestamp,
-                                MonotonicTime now);
+                                MonotonicTime now, const TimeState& previous = {});
   // Each epoch adds at least 1 ms, so epochs are spaced while their time is ahead of the clocks.
   MonotonicTime get_min_seal_time() const { return min_seal_time_; }
-  // Whether the last timestamp may be far from the true time. `was_unconfirmed` is the log's
-  // judgement of the previous one.
-  bool is_unconfirmed(bool was_unconfirmed) const {
-    return has_unexplained_gap_ || (was_unconfirmed && gap_start_time_);
-  }
+  // That of the last timestamp that advance_timestamp returned.
+  const TimeState& get_state() const { return state_; }
   // For an unconfirmed time. Fails if it is so far ahead of the clocks that an edge of the present
   // would expire before they have caught up.
   Status check_edge_lifetimes(const Schema& schema) const;
@@ -46,13 +50,16 @@ class EpochClock {
   Status check_load_time(const Schema& schema) const;
 
  private:
+  TimestampMs estimate_wall_time(const GroupTime& group, const TimeState& previous,
+                                 MonotonicTime now) const;
+
   TimestampMs timestamp_ = 0;
   std::int64_t lead_ms_ = 0;  // `timestamp_` minus the wall clocks.
   std::optional<MonotonicTime> advance_time_;
   MonotonicTime min_seal_time_ = MonotonicTime::min();
   // Since when the wall clocks have differed from the timestamps.
   std::optional<MonotonicTime> gap_start_time_;
-  bool has_unexplained_gap_ = false;
+  TimeState state_;
 };
 
 }  // namespace epochgraph

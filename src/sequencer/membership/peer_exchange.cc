@@ -97,10 +97,15 @@ std::optional<GroupTime> PeerExchange::compute_group_time(
     const std::vector<ServerId>& voters) const {
   std::vector<TimestampMs> times;
   std::vector<TimestampMs> wall_times;
+  std::vector<TimestampMs> running_wall_times;
+  const auto is_down = [&](ServerId voter) {
+    return voter != context_.server_id && get_peer_status(voter).state == ReplicaState::kDown;
+  };
   for (const ServerId voter : voters) {
     const std::optional<PeerClock> clock = estimate_clock(voter);
     if (!clock) continue;
     wall_times.push_back(clock->wall_time);
+    if (!is_down(voter)) running_wall_times.push_back(clock->wall_time);
     if (clock->filtered_time > kMinTimestampMs) times.push_back(clock->filtered_time);
   }
   const std::size_t majority_index = voters.size() / 2;
@@ -117,13 +122,16 @@ std::optional<GroupTime> PeerExchange::compute_group_time(
   GroupTime group{.majority_wall_time = wall_times[majority_index]};
   if (times.size() > majority_index) group.majority_time = times[majority_index];
   if (!times.empty()) group.latest_time = times.front();
+  std::ranges::sort(running_wall_times, std::greater<>());
+  const std::size_t down_count = voters.size() - running_wall_times.size();
+  if (running_wall_times.size() > majority_index) {
+    group.min_wall_time = running_wall_times[majority_index];
+    group.max_wall_time = running_wall_times[majority_index - down_count];
+  }
   // The vote of a member that is down advances with this member's monotonic clock, which may have
   // stood still. It yields to a verified clock that a majority of the wall clocks confirms.
-  const auto is_down = [&](ServerId voter) {
-    return voter != context_.server_id && get_peer_status(voter).state == ReplicaState::kDown;
-  };
   if (group.majority_time && group.majority_wall_time - *group.majority_time > kMaxHealthySkewMs &&
-      std::ranges::any_of(voters, is_down)) {
+      down_count > 0) {
     const auto confirmed_time = std::ranges::find_if(times, [&](TimestampMs time) {
       return std::abs(time - group.majority_wall_time) <= kClockToleranceMs;
     });

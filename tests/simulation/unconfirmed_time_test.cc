@@ -1,0 +1,192 @@
+// Queries and ingestion while a gap separates epoch time from the clocks of the sequencers.
+#include <gmock/gmock.h>
+
+#include "model/schema_json.h"
+#include "rpc/version_messages.h"
+#include "tests/simulation/cluster_test_fixture.h"
+
+namespace epochgraph::simulation {
+namespace {
+
+using testing::ElementsAre;
+using testing::HasSubstr;
+
+constexpr Duration kTtl = 30min;
+constexpr std::string_view kSchema = R"({
+  "nodes": {"A": {"id": "int", "props": {"zone": "string"}}},
+  "edges": {"E": {"endpoints": [["A", "A"]], "id": "int",
+                  "props": {"at": "timestamp", "weight": "int"},
+                  "ttl": {"property": "at", "duration": "PT30M"}},
+            "F": {"endpoints": [["A", "A"]]}}})";
+// Each counts the live edges of type E, with a different access path.
+constexpr std::array<std::string_view, 6> kCountQueries{
+    "MATCH (:A {id: 0})-[e:E]->() RETURN count(e)",
+    "MATCH (:A {id: 0})-[e:E]->() RETURN sum(e.weight)",
+    "MATCH (:A {id: 0})-[:E]->(b) RETURN count(DISTINCT b)",
+    "MATCH (b:A) WHERE EXISTS { (b)<-[:E]-() } RETURN count(b)",
+    "MATCH (:A {id: -1})-[:F]->()-[e:E]->(b) WHERE b.zone IS NULL RETURN count(e)",
+    "MATCH ()-[e:E]->() WHERE e.at > datetime() - duration('PT30M') AND e.at <= datetime() "
+    "RETURN count(e)"};
+
+class UnconfirmedTimeTest : public ClusterTestFixture {
+ protected:
+  explicit UnconfirmedTimeTest(ClusterVersion version = kNewestClusterVersion)
+      : ClusterTestFixture({.storage_count = 6, .partition_count = 4},
+                           {.initial_version = version}) {
+    // Without these replies the leader does not raise the cluster version.
+    simulator.network.message_filter = [](ServerId, ServerId, MessageType type, std::string_view) {
+      return type != VersionReply::kType;
+    };
+    run_for(2s);
+    submit_command(ExtendSchema{*parse_schema_json(kSchema)});
+    std::string body = format_edge("F", -1, 0, "");
+    // The edges expire in 10 to 30 minutes.
+    for (Duration age = 20min; age > 0s; age -= 200ms) body += format_new_edge(age);
+    ingest_events(body);
+  }
+
+  TimestampMs get_true_time() {
+    return SimulatedLoop::kStartWallTime + simulator.scheduler.get_elapsed_time() / 1ms;
+  }
+  void set_clock_error(Duration error) {
+    for (const ServerDescriptor& server : cluster.get_topology().servers)
+      simulator.get_server(server.id).conditions.wall_clock_offset = error;
+  }
+  void cut_power(Duration downtime, Duration clock_error = {}) {
+    const std::vector<ServerDescriptor> servers = cluster.get_topology().servers;
+    for (const ServerDescriptor& server : servers) simulator.get_server(server.id).cut_power();
+    run_for(downtime);
+    set_clock_error(clock_error);
+    // The simulator has one boot id, so the files would account for the downtime.
+    for (const ServerId member : sequencers)
+      ASSERT_TRUE(simulator.get_server(member).disk.remove_file("/data/sequencer/clock"));
+    for (const ServerDescriptor& server : servers) cluster.restart_server(server.id);
+    run_for(5s);
+  }
+
+  std::string format_edge(std::string_view type, int from, std::size_t to,
+                          std::string_view fields) {
+    return fmt::format(R"({{"seq": {}, "op": "upsert_edge", "type": "{}", )"
+                       R"("from": {{"label": "A", "id": {}}}, "to": {{"label": "A", "id": {}}}{}}})"
+                       "\n",
+                       ++last_seq, type, from, to, fields);
+  }
+  // Upserts the edge `id`, which is its index in `edge_times` plus 1.
+  std::string format_edge_time(std::size_t id, Duration age, std::string_view properties = "") {
+    edge_times.resize(std::max(edge_times.size(), id));
+    edge_times[id - 1] = get_true_time() - age / 1ms;
+    return format_edge("E", 0, id,
+                       fmt::format(R"(, "id": {}, "props": {{"at": "{}"{}}})", id,
+                                   format_timestamp(edge_times[id - 1]), properties));
+  }
+  std::string format_new_edge(Duration age = 10ms) {
+    return format_edge_time(edge_times.size() + 1, age, R"(, "weight": 1)");
+  }
+  void ingest_events(const std::string& body) {
+    const auto progress = wait_for_result<Result<StreamProgress>>([&](auto callback) {
+      get_gateway().ingest_events({"s", body, IngestWait::kAcknowledged, 10s}, callback);
+    });
+    ASSERT_TRUE(progress) << progress.get_error().message;
+  }
+
+  std::int64_t fetch_integer(std::string_view query, Epoch epoch) {
+    QueryResponse response = get_or_throw(run_query(query, {.at_epoch = epoch}));
+    return get_or_throw(std::move(response.results[0])).values.at(0).get_int();
+  }
+  void check_results(const SnapshotLabel& label) {
+    const TimestampMs read_time = label.get_read_time();
+    EXPECT_EQ(fetch_integer("RETURN timestamp()", label.epoch), read_time);
+    // A storage server evaluates this call.
+    EXPECT_EQ(fetch_integer("MATCH (a:A) WHERE a.id < 9 "
+                            "RETURN min(datetime({timezone: coalesce(a.zone, 'UTC')}).epochMillis)",
+                            label.epoch),
+              read_time);
+    const std::int64_t expected_count = std::ranges::count_if(
+        edge_times, [&](TimestampMs time) { return read_time < time + kTtl / 1ms; });
+    for (const std::string_view query : kCountQueries)
+      EXPECT_EQ(fetch_integer(query, label.epoch), expected_count) << query;
+  }
+  // Checks that the closed epoch is read at the true time plus `clock_error`.
+  SnapshotLabel check_reads(Duration clock_error = {}) {
+    SnapshotLabel label = get_or_throw(run_query("RETURN 1", {.max_staleness = 2s})).label;
+    EXPECT_LT(std::abs(get_true_time() + clock_error / 1ms - label.get_read_time()), 200);
+    check_results(label);
+    return label;
+  }
+  void expect_time_refusal() {
+    const QueryResponse response = get_or_throw(run_query("RETURN datetime()"));
+    ASSERT_FALSE(response.results[0]);
+    EXPECT_THAT(response.results[0].get_error().message, HasSubstr("/v1/clock"));
+    EXPECT_EQ(response.label.time_offset_ms, 0);
+    EXPECT_EQ(fetch_integer(kCountQueries[0], response.label.epoch), std::ssize(edge_times));
+  }
+
+  std::uint64_t last_seq = 0;
+  std::vector<TimestampMs> edge_times;
+};
+
+TEST_F(UnconfirmedTimeTest, QueriesAndIngestionResumeAfterEachPowerCut) {
+  for (const Duration downtime : {Duration(65s), Duration(17min), Duration(6h), Duration(6h)}) {
+    cut_power(downtime);
+    ingest_events(format_new_edge());
+    EXPECT_GE(check_reads().time_offset_ms, downtime / 1ms);
+    EXPECT_THAT(fetch_status().problems, ElementsAre(HasSubstr("queries read at")));
+  }
+  submit_command(ConfirmTime{get_true_time()});
+  run_for(1s);
+  EXPECT_EQ(check_reads().time_offset_ms, 0);
+  EXPECT_THAT(fetch_status().problems, testing::IsEmpty());
+
+  // The gaps before the confirmation no longer raise the limit.
+  cut_power(7h);
+  EXPECT_FALSE(run_query("RETURN datetime()")->results[0]);
+}
+
+TEST_F(UnconfirmedTimeTest, LongerGapFailsOnlyQueriesThatReadTheTime) {
+  cut_power(7h);
+  expect_time_refusal();
+}
+
+TEST_F(UnconfirmedTimeTest, ClocksTwoHoursAheadAfterAPowerCutDestroyNoEdge) {
+  cut_power(65s, 2h);
+  // The edge has expired by the clocks, but keeps its weight.
+  ingest_events(format_edge_time(1, 0s));
+  ingest_events(format_new_edge());
+  // Longer than the retention period, after which the sweep frees expired edges.
+  run_for(150s);
+  check_reads(2h);
+  cut_power(1s, 2h);
+  const SnapshotLabel wrong_label = check_reads(2h);
+
+  set_clock_error(0s);
+  run_for(1s);
+  const SnapshotLabel label = check_reads();
+  EXPECT_EQ(fetch_integer(kCountQueries[1], label.epoch), std::ssize(edge_times));
+  EXPECT_GT(label.epoch_time, wrong_label.epoch_time);
+  check_results(wrong_label);
+}
+
+TEST_F(UnconfirmedTimeTest, CorrectionOfAStepOfTwoHoursConfirmsTheTime) {
+  set_clock_error(2h);
+  run_for(29s);
+  EXPECT_EQ(check_reads().time_offset_ms, 0);
+  run_for(5s);
+  check_reads(2h);
+  set_clock_error(0s);
+  run_for(1s);
+  EXPECT_EQ(check_reads().time_offset_ms, 0);
+  EXPECT_THAT(fetch_status().problems, testing::IsEmpty());
+}
+
+class ThirdVersionTimeTest : public UnconfirmedTimeTest {
+ protected:
+  ThirdVersionTimeTest() : UnconfirmedTimeTest(kThirdClusterVersion) {}
+};
+
+TEST_F(ThirdVersionTimeTest, LogHasNoTimeOffset) {
+  cut_power(65s);
+  expect_time_refusal();
+}
+
+}  // namespace
+}  // namespace epochgraph::simulation
