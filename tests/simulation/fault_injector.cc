@@ -13,7 +13,7 @@ FaultInjector::FaultInjector(Simulator& simulator, SimulatedCluster& cluster, Wo
   sequencer_with_wrong_clock_ = random_.draw_element(sequencers);
 }
 
-void FaultInjector::start_faults() {
+void FaultInjector::start_faults(std::string_view required_kind) {
   static constexpr auto kKinds = std::to_array<FaultKind>({
       {"kill_server", &FaultInjector::kill_server},
       {"cut_server_power", &FaultInjector::cut_server_power},
@@ -43,8 +43,9 @@ void FaultInjector::start_faults() {
       {"limit_disk_space", &FaultInjector::limit_disk_space},
   });
   while (enabled_kinds_.empty()) {
-    std::ranges::copy_if(kKinds, std::back_inserter(enabled_kinds_),
-                         [&](const FaultKind&) { return random_.draw_bool(0.35); });
+    std::ranges::copy_if(kKinds, std::back_inserter(enabled_kinds_), [&](const FaultKind& kind) {
+      return random_.draw_bool(0.35) || kind.name == required_kind;
+    });
   }
   mean_interval_ = random_.draw_duration(200ms, 1500ms);
   is_active_ = true;

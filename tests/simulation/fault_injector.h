@@ -22,7 +22,8 @@ class FaultInjector {
   FaultInjector(Simulator& simulator, SimulatedCluster& cluster, Workload& workload);
 
   // Injects a random subset of the kinds of fault, so that runs differ in character.
-  void start_faults();
+  // The subset includes `required_kind`.
+  void start_faults(std::string_view required_kind = {});
   // Ends all faults and restarts all servers that are down.
   void stop_faults();
   // Asks a gateway for the status; the text is empty if every server is serving.

@@ -56,7 +56,28 @@ void History::append_event(std::size_t stream_index, const Event& event) {
   Stream& stream = streams_[stream_index];
   stream.events.push_back(event);
   stream.graphs.push_back(stream.graphs.back());
-  apply_event(event, stream.graphs.back());
+  stream.effects.push_back(apply_event(event, features_, stream.graphs.back()));
+  if (event.key.kind == ElementKind::kLinked || event.updates.contains(kTagIndex))
+    stream.last_versioned_seq = stream.events.size();
+}
+
+bool History::are_versioned_events_accepted() const {
+  for (std::size_t index = 0; index < streams_.size(); ++index) {
+    if (get_accepted_seq(index) < streams_[index].last_versioned_seq) return false;
+  }
+  return true;
+}
+
+void History::record_load(std::size_t stream) {
+  streams_[stream].loaded_seq = get_generated_seq(stream);
+  streams_[stream].request_ends.insert(get_generated_seq(stream));
+}
+
+std::uint64_t History::count_effects(EventEffect effect) const {
+  std::uint64_t count = 0;
+  for (const Stream& stream : streams_)
+    count += std::ranges::count(std::span(stream.effects).first(stream.acknowledged_seq), effect);
+  return count;
 }
 
 std::string History::record_request(std::size_t stream, std::uint64_t first_seq,
@@ -98,6 +119,8 @@ void History::check_query_reply(const SentQuery& sent, const Result<QueryRespons
   if (!reply) return check_error(sent, reply.get_error(), now);
   const SnapshotLabel& label = reply->label;
   EpochContents contents{label.epoch_time, std::vector<std::uint64_t>(streams_.size())};
+  contents.schema_version_count =
+      std::max(label.catalog->schema.labels.size(), kFirstLabelCount) - kFirstLabelCount + 1;
   for (const StreamSeq& position : label.positions) {
     const std::size_t stream = std::stoul(position.stream.substr(1));
     contents.positions[stream] = position.seq;
@@ -145,6 +168,7 @@ void History::check_epoch_order(Epoch epoch, const EpochContents& contents) {
   if (is_new) reported_epochs_.push_back(epoch);
   const auto is_ordered = [](const EpochContents& earlier, const EpochContents& later) {
     return earlier.time < later.time &&
+           earlier.schema_version_count <= later.schema_version_count &&
            std::ranges::equal(earlier.positions, later.positions, std::less_equal());
   };
   if (entry->second != contents ||
@@ -208,7 +232,9 @@ void History::check_rows(const SentQuery& sent, const ProbeQuery& query,
                          const EpochContents& contents, const QueryResult& result) {
   TextRows expected;
   for (std::size_t index = 0; index < streams_.size(); ++index) {
-    query.append_rows(streams_[index].graphs[contents.positions[index]], contents.time, expected);
+    ReferenceGraph graph = streams_[index].graphs[contents.positions[index]];
+    apply_schema_versions(std::span(schema_versions_).first(contents.schema_version_count), graph);
+    query.append_rows(graph, contents.time, expected);
   }
   filter_rows(query, sent.numbers, expected);
   TextRows actual;

@@ -50,8 +50,8 @@ struct SentQuery {
 // Times are true simulation times.
 class History {
  public:
-  History(std::size_t stream_count, Duration retention)
-      : streams_(stream_count), retention_(retention) {}
+  History(std::size_t stream_count, Duration retention, DataFeatures features = {})
+      : streams_(stream_count), retention_(retention), features_(features) {}
 
   static std::string get_stream_name(std::size_t index) { return "s" + std::to_string(index); }
   std::size_t get_stream_count() const { return streams_.size(); }
@@ -66,6 +66,27 @@ class History {
   Epoch get_acknowledged_epoch() const { return acknowledged_epoch_; }
   // An epoch that a reply reported, or none yet.
   std::optional<Epoch> draw_reported_epoch(Random& random) const;
+
+  const DataFeatures& get_features() const { return features_; }
+  // Not empty. The last one may not have been applied yet.
+  const std::vector<SchemaVersion>& get_schema_versions() const { return schema_versions_; }
+  // Empty unless versioned events may be generated.
+  std::span<const SchemaVersion> get_stable_versions() const {
+    return std::span(schema_versions_).first(is_schema_stable_ ? schema_versions_.size() : 0);
+  }
+  void set_schema_stable(bool is_stable) { is_schema_stable_ = is_stable; }
+  bool are_versioned_events_accepted() const;
+  void append_schema_version(const SchemaVersion& version) { schema_versions_.push_back(version); }
+  std::string make_newest_schema_json() const {
+    return make_schema_json(features_, schema_versions_);
+  }
+
+  // The events up to this seq belong to a bulk load, so no producer sends them.
+  std::uint64_t get_loaded_seq(std::size_t stream) const { return streams_[stream].loaded_seq; }
+  // Assigns all generated events of `stream` to a bulk load.
+  void record_load(std::size_t stream);
+  // Of the acknowledged events.
+  std::uint64_t count_effects(EventEffect effect) const;
 
   void append_event(std::size_t stream, const Event& event);
   // Returns the body of a request with these events.
@@ -87,10 +108,14 @@ class History {
     std::map<Duration, std::uint64_t> accepted_seqs;  // When a client first learned of each.
     std::map<Epoch, std::uint64_t> acknowledged_seqs;
     std::uint64_t acknowledged_seq = 0;
+    std::vector<EventEffect> effects;  // Indexed like `events`.
+    std::uint64_t loaded_seq = 0;
+    std::uint64_t last_versioned_seq = 0;
   };
   struct EpochContents {
     TimestampMs time = 0;
     std::vector<std::uint64_t> positions;
+    std::size_t schema_version_count = 0;
     bool operator==(const EpochContents&) const = default;
   };
 
@@ -104,6 +129,10 @@ class History {
 
   std::vector<Stream> streams_;
   Duration retention_;
+  DataFeatures features_;
+  std::vector<SchemaVersion> schema_versions_ = {
+      {features_.has_schema_changes, features_.has_schema_changes, 4}};
+  bool is_schema_stable_ = true;
   std::map<Epoch, EpochContents> epochs_;
   std::vector<Epoch> reported_epochs_;
   Epoch closed_epoch_;

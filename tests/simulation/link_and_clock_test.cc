@@ -15,7 +15,8 @@ class SingleFaultTest : public ClusterTestFixture {
  protected:
   SingleFaultTest() {
     run_for(2s);
-    submit_command(ExtendSchema{*parse_schema_json(make_schema_json())});
+    submit_command(
+        ExtendSchema{*parse_schema_json(make_schema_json({}, std::array{SchemaVersion()}))});
     run_for(12s);
   }
 

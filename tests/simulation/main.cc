@@ -33,11 +33,13 @@ int main(int argc, char** argv) {
   std::uint64_t seed_count = 1;
   unsigned thread_count = std::thread::hardware_concurrency();
   bool has_no_faults = false;
+  std::vector<std::string> required_counts;
   CLI::App app("Simulates a cluster under load and faults, and checks every promise.");
   app.add_option("--seed", options.seed, "First seed");
   auto* count_option = app.add_option("--count", seed_count, "Number of seeds");
   app.add_option("--threads", thread_count, "Seeds that run in parallel");
   app.add_option("--defect", options.defect, "Number of a Defect of base/defect.h to inject");
+  app.add_option("--require", required_counts, "Coverage counts that must not be 0");
   app.add_flag("--no-faults", has_no_faults, "Inject no faults");
   app.add_flag("--verbose", options.is_verbose, "Print the servers' logs")->excludes(count_option);
   CLI11_PARSE(app, argc, argv);
@@ -70,5 +72,8 @@ int main(int argc, char** argv) {
   }
   for (const auto& [name, count] : coverage_counts) fmt::print("{:>28} {}\n", name, count);
   fmt::print("{} passed, {} failed\n", seed_count - failure_count, failure_count);
-  return failure_count == 0 ? 0 : 1;
+  std::erase_if(required_counts,
+                [&](const std::string& name) { return coverage_counts[name] > 0; });
+  for (const std::string& name : required_counts) fmt::print("no seed has reached {}\n", name);
+  return failure_count == 0 && required_counts.empty() ? 0 : 1;
 }

@@ -215,6 +215,24 @@ void append_heavy_uses(const ReferenceGraph& graph, TimestampMs, TextRows& rows)
   }
 }
 
+template <bool IsReversed>
+void append_links(const ReferenceGraph& graph, TimestampMs, TextRows& rows) {
+  for (const auto& [key, values] : graph) {
+    if (key.kind != kLinked) continue;
+    rows.push_back({format_cell(key.from), format_cell(key.to), format_cell(key.edge_id)});
+    if (IsReversed) std::swap(rows.back()[0], rows.back()[1]);
+  }
+}
+
+void append_tags(const ReferenceGraph& graph, TimestampMs, TextRows& rows) {
+  for (const auto& [key, values] : graph) {
+    if (key.kind != kUsed) continue;
+    rows.push_back({format_device(key.to), format_cell(key.from),
+                    format_cell(graph.at({kAccount, key.from})[kTagIndex]),
+                    format_cell(values[kTagIndex])});
+  }
+}
+
 }  // namespace
 
 std::span<const ProbeQuery> get_probe_queries() {
@@ -286,6 +304,17 @@ std::span<const ProbeQuery> get_probe_queries() {
       {"UNWIND $numbers AS n MATCH (a:Account {id: n})-[r:USED]->() RETURN a.id, size(a.note), "
        "toInteger(right(a.note, 6)), size(r.note), toInteger(right(r.note, 6))",
        append_notes},
+      // These three are valid in every SchemaVersion.
+      {"UNWIND $numbers AS n MATCH (a:Account {id: n})-[r]->(b:Account) "
+       "WHERE type(r) STARTS WITH 'L' RETURN a.id, b.id, r.id",
+       append_links<false>},
+      {"UNWIND $numbers AS n MATCH (b:Account {id: n})<-[r]-(a:Account) "
+       "WHERE type(r) STARTS WITH 'L' RETURN b.id, a.id, r.id",
+       append_links<true>},
+      {"UNWIND $numbers AS n MATCH (d:Device {id: 'd' + toString(n)})<-[r:USED]-(a) "
+       "RETURN d.id, a.id, [k IN keys(a) WHERE k ENDS WITH 'tag' | a[k]][0], "
+       "[k IN keys(r) WHERE k ENDS WITH 'tag' | r[k]][0]",
+       append_tags},
   };
   return kQueries;
 }

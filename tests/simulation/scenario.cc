@@ -4,7 +4,10 @@
 #include <spdlog/spdlog.h>
 
 #include "graph/adjacency/address_width.h"
+#include "tests/simulation/bulk_loader.h"
 #include "tests/simulation/fault_injector.h"
+#include "tests/simulation/hub_workload.h"
+#include "tests/simulation/schema_workload.h"
 
 namespace epochgraph::simulation {
 namespace {
@@ -38,6 +41,38 @@ ClusterShape draw_shape(Random& random) {
   return shape;
 }
 
+struct ScenarioFeatures {
+  DataFeatures data;
+  bool has_bulk_load = false;
+  bool has_hub_proposals = false;
+  bool needs_newest_version = false;
+  bool has_all = false;
+};
+
+// Uses its own generator, so that a run without features does not depend on their number.
+ScenarioFeatures draw_features(std::uint64_t seed) {
+  Random random(~seed);
+  if (random.draw_bool(0.35)) return {};
+  const bool has_all = random.draw_bool(0.25);
+  const auto draw_feature = [&](double probability) {
+    return random.draw_bool(probability) || has_all;
+  };
+  return {.data = {.has_merge_rules = draw_feature(0.4),
+                   .has_latest_by = random.draw_bool(),
+                   .has_suppression = draw_feature(0.4),
+                   .has_conditional_upserts = draw_feature(0.4),
+                   .has_schema_changes = draw_feature(0.4)},
+          .has_bulk_load = draw_feature(0.2),
+          .has_hub_proposals = draw_feature(0.5),
+          .needs_newest_version = true,
+          .has_all = has_all};
+}
+
+// A run that has reached all of these counts as "combined_runs".
+constexpr auto kCombinedCounts = std::to_array<const char*>(
+    {"bulk_loads", "merged_upserts", "suppressed_upserts", "conditions_met", "conditions_failed",
+     "dropped_properties", "ttl_changes", "merged_hubs", "limit_memory"});
+
 class Scenario {
  public:
   explicit Scenario(const ScenarioOptions& options, Simulator& simulator)
@@ -45,7 +80,8 @@ class Scenario {
         simulator_(simulator),
         settings_(draw_settings(simulator.random)),
         shape_(draw_shape(simulator.random)),
-        history_(simulator.random.draw_integer(1, 2), settings_.sequencer.retention_ms * 1ms),
+        history_(simulator.random.draw_integer(1, 2), settings_.sequencer.retention_ms * 1ms,
+                 features_.data),
         cluster_(simulator, history_, shape_, settings_),
         workload_(simulator, cluster_, history_),
         faults_(simulator, cluster_, workload_) {}
@@ -57,16 +93,20 @@ class Scenario {
         "simulation: {} sequencers, {} partitions on {} storage servers, links of {} bytes/s",
         shape_.sequencer_count, shape_.partition_count, shape_.storage_count,
         settings_.link_bytes_per_second);
-    if (workload_.put_schema(!has_late_index(), kRecoveryTimeout)) {
+    if (prepare_cluster()) {
       workload_.start_clients();
-      if (options_.has_faults) faults_.start_faults();
+      if (features_.has_hub_proposals) hubs_.start_proposals();
+      if (features_.data.has_schema_changes) schema_changes_.start_changes();
+      if (options_.has_faults) faults_.start_faults(features_.has_all ? "limit_memory" : "");
       run_until([] { return false; }, kFaultPhase / 4);
-      if (has_late_index()) workload_.put_schema(true, 1s);
+      // Every later SchemaVersion has the index.
+      if (has_late_index() && !features_.data.has_schema_changes) workload_.put_schema(true, 1s);
       run_until([] { return false; }, kFaultPhase - kFaultPhase / 4);
       faults_.stop_faults();
+      schema_changes_.stop_changes();
       check_recovery();
     } else {
-      report_no_progress("the schema was not acknowledged");
+      report_no_progress("the schema or the begin of the bulk load was not acknowledged");
     }
     cluster_.check_stopped_servers();
     if (const WorkBudget work = cluster_.get_max_task_work(); work > kMaxTaskWork) {
@@ -80,6 +120,19 @@ class Scenario {
  private:
   // Such an index is added over existing values, so it needs a promotion.
   bool has_late_index() const { return options_.seed % 3 == 0; }
+
+  bool prepare_cluster() {
+    const auto has_newest_version = [this](ServerId id) {
+      const CatalogPtr catalog = cluster_.find_gateway(id)->get_catalog();
+      return catalog->version != Epoch() && catalog->cluster_version == kNewestClusterVersion;
+    };
+    const auto is_upgraded = [&] {
+      return std::ranges::all_of(cluster_.get_gateway_ids(), has_newest_version);
+    };
+    return (!features_.needs_newest_version || run_until(is_upgraded, kRecoveryTimeout)) &&
+           workload_.put_schema(!has_late_index(), kRecoveryTimeout) &&
+           (!features_.has_bulk_load || loader_.start_load(kRecoveryTimeout));
+  }
 
   // Also returns true after a violation.
   bool run_until(absl::FunctionRef<bool()> condition, Duration timeout) {
@@ -108,6 +161,8 @@ class Scenario {
       return report_no_progress("after the faults, events are not acknowledged: " +
                                 workload_.get_last_ingest_error());
     }
+    if (!run_until([&] { return !schema_changes_.has_unacknowledged_change(); }, kRecoveryTimeout))
+      return report_no_progress("after the faults, a schema change is not acknowledged");
     if (history_.get_violation()) return;
     // The final read moves megabytes of large values, more than a limited link does in its timeout.
     for (const ServerDescriptor& server : cluster_.get_topology().servers) {
@@ -122,6 +177,15 @@ class Scenario {
 
   std::map<std::string, std::uint64_t> collect_coverage() {
     std::map<std::string, std::uint64_t> counts = faults_.get_fault_counts();
+    hubs_.add_coverage(counts);
+    schema_changes_.add_coverage(counts);
+    counts["bulk_loads"] = loader_.is_committed() ? 1 : 0;
+    counts["merged_upserts"] = history_.count_effects(EventEffect::kMerged);
+    counts["suppressed_upserts"] = history_.count_effects(EventEffect::kSuppressed);
+    counts["conditions_met"] = history_.count_effects(EventEffect::kConditionMet);
+    counts["conditions_failed"] = history_.count_effects(EventEffect::kConditionFailed);
+    const auto is_reached = [&](const char* name) { return counts[name] > 0; };
+    counts["combined_runs"] = std::ranges::all_of(kCombinedCounts, is_reached) ? 1 : 0;
     counts["large_values"] = workload_.get_large_value_count();
     counts["hot_element_bursts"] = workload_.get_burst_count();
     counts["checked_answers"] = history_.get_checked_answer_count();
@@ -144,12 +208,16 @@ class Scenario {
 
   ScenarioOptions options_;
   Simulator& simulator_;
+  const ScenarioFeatures features_ = draw_features(options_.seed);
   ClusterSettings settings_;
   ClusterShape shape_;
   History history_;
   SimulatedCluster cluster_;
   Workload workload_;
   FaultInjector faults_;
+  BulkLoader loader_{simulator_, cluster_, history_};
+  HubWorkload hubs_{simulator_, cluster_};
+  SchemaWorkload schema_changes_{simulator_, cluster_, history_};
 };
 
 }  // namespace

@@ -14,7 +14,7 @@ constexpr std::uint64_t kMaxUnacceptedEvents = 40;
 }  // namespace
 
 bool Workload::put_schema(bool has_index, Duration timeout) {
-  Schema schema = get_or_throw(parse_schema_json(make_schema_json()));
+  Schema schema = get_or_throw(parse_schema_json(history_.make_newest_schema_json()));
   for (LabelDefinition& label : schema.labels) {
     for (PropertyDefinition& property : label.properties) property.is_indexed &= has_index;
   }
@@ -94,7 +94,8 @@ std::function<void()> Workload::make_deadline_check(ServerId gateway, Duration t
 void Workload::generate_events(std::size_t stream) {
   Random& random = simulator_.random;
   for (std::int64_t count = random.draw_integer(1, 8); count > 0; --count) {
-    Event event = generate_event(random, stream, SimulatedLoop::kStartWallTime + get_now() / 1ms);
+    Event event = generate_event(random, stream, SimulatedLoop::kStartWallTime + get_now() / 1ms,
+                                 history_.get_features(), history_.get_stable_versions());
     const bool has_note = !event.is_delete && (event.key.kind == ElementKind::kAccount ||
                                                event.key.kind == ElementKind::kUsed);
     const bool is_hot = has_note && has_hot_elements_ && random.draw_bool(0.003);
@@ -111,6 +112,10 @@ void Workload::generate_events(std::size_t stream) {
     for (std::int64_t update_count = random.draw_integer(50, 300); update_count > 0;
          --update_count) {
       event.updates = {{random.draw_index(2), random.draw_integer(0, 99)}};
+      if (history_.get_features().has_merge_rules) {
+        event.updates.try_emplace(0, random.draw_integer(0, 99));
+        event.updates.try_emplace(1, random.draw_integer(0, 99));
+      }
       history_.append_event(stream, event);
     }
   }
@@ -119,17 +124,18 @@ void Workload::generate_events(std::size_t stream) {
 void Workload::run_producer(std::size_t stream) {
   Random& random = simulator_.random;
   const std::uint64_t generated_seq = history_.get_generated_seq(stream);
-  const std::uint64_t accepted_seq = history_.get_accepted_seq(stream);
+  const std::uint64_t loaded_seq = history_.get_loaded_seq(stream);
+  const std::uint64_t accepted_seq = std::max(history_.get_accepted_seq(stream), loaded_seq);
   if (is_generating_ && generated_seq < accepted_seq + kMaxUnacceptedEvents &&
       random.draw_bool(0.7)) {
     generate_events(stream);
     send_events(stream, generated_seq + 1, history_.get_generated_seq(stream));
-  } else if (generated_seq > 0) {
+  } else if (generated_seq > loaded_seq) {
     // A replay with new boundaries, which may overlap the accepted events.
     const auto last_generated = static_cast<std::int64_t>(generated_seq);
     const std::int64_t first_seq = std::clamp<std::int64_t>(
-        static_cast<std::int64_t>(accepted_seq) + 1 - random.draw_integer(0, 10), 1,
-        last_generated);
+        static_cast<std::int64_t>(accepted_seq) + 1 - random.draw_integer(0, 10),
+        static_cast<std::int64_t>(loaded_seq) + 1, last_generated);
     send_events(stream, first_seq,
                 std::min(last_generated, first_seq + random.draw_integer(0, 60)));
   }
