@@ -102,21 +102,22 @@ void check_required_properties(const Record& record, const Schema& schema) {
   }
 }
 
+bool is_record_still_valid(const Record& record, const Schema& schema) {
+  if (record.is_edge_operation() && schema.get_edge_type(record.edge_type).is_dropped) return false;
+  if (!is_upsert(record.operation)) return true;
+  const auto is_dropped = [&](const PropertyUpdate& update) {
+    return get_property_definitions(record, schema)[update.property.value].is_dropped;
+  };
+  return std::ranges::none_of(record.properties, is_dropped) &&
+         catch_error([&] { check_required_properties(record, schema); }).is_ok();
+}
+
 bool are_records_still_valid(std::string_view records, const Schema& schema) {
   Record record;
   for (ByteReader reader(records); !reader.is_at_end();) {
     // A schema change neither makes a record malformed nor removes an id.
     if (!decode_record(reader.read_string(), record) || !has_declared_ids(record, schema)) continue;
-    if (record.is_edge_operation() && schema.get_edge_type(record.edge_type).is_dropped)
-      return false;
-    if (!is_upsert(record.operation)) continue;
-    const auto is_dropped = [&](const PropertyUpdate& update) {
-      return get_property_definitions(record, schema)[update.property.value].is_dropped;
-    };
-    if (std::ranges::any_of(record.properties, is_dropped) ||
-        !catch_error([&] { check_required_properties(record, schema); })) {
-      return false;
-    }
+    if (!is_record_still_valid(record, schema)) return false;
   }
   return true;
 }

@@ -18,6 +18,8 @@ void check_required_properties(const Record& record, const Schema& schema);
 // `records` were valid events under a predecessor of `schema`. False if one names a dropped
 // definition or lacks a required property.
 bool are_records_still_valid(std::string_view records, const Schema& schema);
+// The same for one record, whose ids `schema` declares.
+bool is_record_still_valid(const Record& record, const Schema& schema);
 
 // Throws kInvalidEvent if `record` could create an element whose id is the empty string. Such
 // elements of earlier releases can still be deleted, updated with if_exists, and restored.

@@ -157,6 +157,23 @@ def test_invalid_requests_are_refused(start_cluster):
     assert share.begin_load().body["error"]["bulk_load_refused"] == 1
 
 
+def test_runs_have_the_rules_of_events(start_cluster):
+    props = {"old": "int", "status": "int", "version": "int"}
+    card = {"id": "string", "props": props, "merge": {"status": {"latest_by": "version"}}}
+    client = start_cluster(partitions=1, replicas=1).create_client()
+    share = LoadShare(client, {"nodes": {"Card": card}}, STREAM)
+    client.put_schema(share.schema)
+    changed = {"nodes": {"Card": {**card, "props": {"status": "int", "version": "int"}}}}
+    client.send_request("PUT", "/v1/schema?allow_data_loss=true", changed).get_success_body()
+    share.begin_load().get_success_body()
+    assert share.post_run(0, [upsert_node(("Card", ""))]).error_code == "INVALID_EVENT"
+    for values in ({"old": 1}, {"status": 1}):
+        reply = share.post_run(0, [upsert_node(("Card", "c"), **values)])
+        assert reply.error_code == "INVALID_REQUEST"
+    load_runs(share, [[upsert_node(("Card", "c"), version=1)]])
+    assert client.fetch_rows("MATCH (c:Card) RETURN c.id, c.version") == [["c", 1]]
+
+
 def test_only_the_index_past_the_budget_is_demoted(start_cluster):
     props = {"flag": "int", "score": "int"}
     schema = {

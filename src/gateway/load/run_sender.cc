@@ -4,6 +4,7 @@
 
 #include "graph/bulk/bulk_build.h"
 #include "model/slicer.h"
+#include "rpc/restore_record.h"
 
 namespace epochgraph {
 namespace {
@@ -52,8 +53,9 @@ void RunSender::register_handlers() {
 Status RunSender::encode_run(const LoadRun& run, const Catalog& catalog, EncodedRun& encoded) {
   if (compute_run_checksum(run.number, run.records) != run.checksum)
     return make_error(ErrorCode::kInvalidRequest, "run {} does not match its checksum", run.number);
-  const bool is_restore = catalog.load && catalog.load->stream.starts_with(kRestoreStreamPrefix);
-  Result<SplitRun> split = split_run(run.records, catalog, /*allows_empty_ids=*/is_restore);
+  Result<SplitRun> split =
+      split_run(run.records, catalog,
+                is_restore_stream(run.stream) ? RunOrigin::kBackup : RunOrigin::kNewEvents);
   if (!split) {
     return make_error(split.get_error().code, "run {}: {}", run.number, split.get_error().message);
   }

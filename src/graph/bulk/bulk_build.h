@@ -32,10 +32,12 @@ struct SplitRun {
   std::vector<std::pair<ReplicatedProperty, std::uint64_t>> index_bytes;
 };
 
+// A backup may have what no new event may, such as an empty id.
+enum class RunOrigin : std::uint8_t { kBackup, kNewEvents };
+
 // Fails with kInvalidRequest unless the record sequence `records` has only valid upserts.
-// Without `allows_empty_ids`, it also fails as check_new_ids does.
 Result<SplitRun> split_run(std::string_view records, const Catalog& catalog,
-                           bool allows_empty_ids = false);
+                           RunOrigin origin = RunOrigin::kNewEvents);
 
 struct RunPiece {
   std::uint64_t run_number = 0;

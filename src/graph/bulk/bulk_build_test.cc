@@ -1,5 +1,6 @@
 #include "graph/bulk/bulk_build.h"
 
+#include <absl/strings/escaping.h>
 #include <gtest/gtest.h>
 
 #include "graph/test_workload.h"
@@ -59,7 +60,7 @@ struct PartitionPair {
     std::vector<RunPart> replicated_parts;
     for (const std::string& records : runs) {
       slice += make_slice(records, *catalog);
-      const SplitRun run = *split_run(records, *catalog, /*allows_empty_ids=*/true);
+      const SplitRun run = *split_run(records, *catalog, RunOrigin::kBackup);
       parts.push_back(run.partitions[kPartition.value]);
       replicated_parts.push_back(run.replicated);
     }
@@ -161,6 +162,21 @@ TEST(BulkBuildTest, PacksRegularRowsIntoFewBytes) {
   for (const std::string& piece : run.partitions[0].buckets) byte_count += piece.size();
   // A half-edge has 1 bit of shape, 10 of node, 12 of id, 13 of time and 5 of note.
   EXPECT_LT(byte_count, 2 * kEdgeCount * 6);
+}
+
+TEST(BulkBuildTest, PiecesOfClusterVersion4AreUnchanged) {
+  const SplitRun run = *split_run(make_hub_records(1, 2, false, 2), make_catalog(kSchema, 1));
+  std::string text;
+  for (std::size_t bucket = 0; bucket < kLoadBucketCount; ++bucket) {
+    const std::string& piece = run.partitions[0].buckets[bucket];
+    if (!piece.empty()) text += fmt::format("{}:{} ", bucket, absl::BytesToHexString(piece));
+  }
+  EXPECT_EQ(
+      text,
+      "34:0201e00c6e6f746520316e6f74652030 63:01011f00 84:01010100 "
+      "127:"
+      "040200010000000100010001000d1900010000020100000201000000000000000082c0e285e3680104000c000100"
+      "0201000000000201000000000000000082c0e285e3680104000301010002066e6f74652030066e6f74652031 ");
 }
 
 TEST(BulkBuildTest, RejectsRecordsThatAreNotValidUpserts) {

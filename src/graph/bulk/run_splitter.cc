@@ -19,7 +19,7 @@ class RunSplitter {
   explicit RunSplitter(const Catalog& catalog)
       : catalog_(catalog), packer_(catalog.schema), routes_(catalog.get_partition_count()) {}
 
-  SplitRun split_records(std::string_view records, bool allows_empty_ids) {
+  SplitRun split_records(std::string_view records, RunOrigin origin) {
     SplitRun run;
     for (ByteReader reader(records); !reader.is_at_end(); ++run.row_count) {
       const std::string_view bytes = reader.read_string();
@@ -28,7 +28,7 @@ class RunSplitter {
         throw_error(ErrorCode::kInvalidRequest, "row {} of the run is not a valid upsert",
                     run.row_count);
       }
-      if (!allows_empty_ids) check_new_ids(record_, catalog_.schema);
+      if (origin == RunOrigin::kNewEvents) check_new_event(run.row_count);
       route_record(bytes);
     }
     for (std::vector<Route>& routes : routes_)
@@ -45,6 +45,15 @@ class RunSplitter {
     EdgeDirection direction = EdgeDirection::kOutgoing;
     std::uint8_t bucket = 0;
   };
+
+  void check_new_event(std::uint64_t row_index) const {
+    check_new_ids(record_, catalog_.schema);
+    if (is_record_still_valid(record_, catalog_.schema)) return;
+    throw_error(ErrorCode::kInvalidRequest,
+                "row {} of the run uses a dropped definition, or lacks a property that the schema "
+                "requires; if the schema has changed, abort the load and begin it again",
+                row_index);
+  }
 
   void route_record(std::string_view bytes) {
     const NodeKey from = catalog_.make_key(record_.node.label, record_.node.id);
@@ -111,9 +120,8 @@ class RunSplitter {
 
 }  // namespace
 
-Result<SplitRun> split_run(std::string_view records, const Catalog& catalog,
-                           bool allows_empty_ids) {
-  return catch_error([&] { return RunSplitter(catalog).split_records(records, allows_empty_ids); });
+Result<SplitRun> split_run(std::string_view records, const Catalog& catalog, RunOrigin origin) {
+  return catch_error([&] { return RunSplitter(catalog).split_records(records, origin); });
 }
 
 }  // namespace epochgraph

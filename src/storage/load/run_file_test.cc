@@ -1,5 +1,6 @@
 #include "storage/load/run_file.h"
 
+#include <absl/strings/escaping.h>
 #include <gtest/gtest.h>
 
 #include "simulator/simulated_disk.h"
@@ -54,6 +55,16 @@ TEST_F(RunFileTest, ReadsBucketsInRunOrderAndPartsAsWritten) {
   const auto parts = get_or_throw(file->read_parts(std::vector<std::uint64_t>{9}, 1));
   ASSERT_EQ(parts.size(), 1U);
   EXPECT_EQ(parts[0].bytes, make_parts({2})[0].bytes);
+}
+
+TEST_F(RunFileTest, SegmentOfVersion1IsUnchanged) {
+  std::vector<OwnedRunPart> parts{{{{.number = 1, .checksum = 2, .row_count = 3}}}};
+  for (std::size_t bucket = 0; bucket < kLoadBucketCount; ++bucket)
+    append_run_piece(bucket == 0 ? "piece" : "", parts[0].header, parts[0].bytes);
+  ASSERT_TRUE(open_file()->append_segment(parts));
+  EXPECT_EQ(absl::BytesToHexString(disk_.take_image().files.at(kPath)),
+            "0100000000000000860000000000000033748c4e72d6c51201010203800109" +
+                std::string(2 * (kLoadBucketCount - 1), '0') + "7069656365f3ceda0c");
 }
 
 TEST_F(RunFileTest, KeepsAnUnsyncedSegmentWholeOrNotAtAll) {
