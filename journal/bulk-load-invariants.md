@@ -18,7 +18,7 @@ found by reading both sides. The rejected options below were not built.
 | Each partition checked the disk for its own checkpoint only, without the replicated indexes | | A server reports no hash unless all its checkpoints fit. Nothing is built again when space returns. | `IsNotCommittedUnlessTheCheckpointsFitBesideTheDiskReserve` |
 | 1,024 shares make 1,024 retained catalogs | | They pass `check_catalog_memory`. An abort does not, since it frees memory. | `CatalogsOfSharesWaitForMemoryButAnAbortDoesNot` |
 | An abandoned load kept its rows on disk, and the cluster unavailable, without end | A limit on the load's duration, which a large load could exceed. A timer in the leader, which each election resets. A time in the catalog, which every server would copy. | The metadata holds the time of the last request. Gateways renew it once a second, and the leader aborts after half of `erasure_delay_ms`. | `IdleLoadIsAbortedAlsoAcrossElections`, `RunsOfAnAbandonedLoadAreErased` |
-| A minority that cannot build kept its runs while its peers applied deletes | | It gives up after the same time, and copies a peer | `RunsThatAServerCannotBuildAreErasedAfterTheCommit` |
+| A minority that cannot build kept its runs even after its drain, and held a lease on the log | Built first: removing the runs some time after the commit epoch has closed. Its test failed, because a server whose replicas all wait has no subscription and learns no closed epoch. It also broke the rule that a waiting replica keeps what may become the last copy. | The status names the node, the lease ends, and a drain removes the runs | `ServerThatCannotBuildKeepsItsRunsUntilItIsDrained` |
 
 The file scrubber does not read run files. Every piece has a checksum, a replica reads all pieces before it counts toward the
 commit, and the files are removed after the first checkpoint.

@@ -15,8 +15,9 @@ constexpr std::uint64_t kCopyBufferBytes = std::uint64_t{8} << 20;
 
 }  // namespace
 
-ReplicaManager::ReplicaManager(const SubscriptionDependencies& dependencies)
+ReplicaManager::ReplicaManager(const SubscriptionDependencies& dependencies, LoadService& loads)
     : dependencies_(dependencies),
+      loads_(loads),
       follower_(dependencies, [this](const ReplicaPtr& replica, Epoch oldest_epoch) {
         request_copy(replica->get_id(), oldest_epoch);
       }) {
@@ -182,15 +183,14 @@ void ReplicaManager::finish_copy(PartitionId partition, std::unique_ptr<Partitio
   follow_finished_copies();
 }
 
-void ReplicaManager::install_load(Replica& replica, const LoadCommitEpoch& commit,
-                                  LoadService& loads) {
+void ReplicaManager::install_load(Replica& replica, const LoadCommitEpoch& commit) {
   const PartitionId partition = replica.get_id();
   if (replica.is_dropped() || is_being_replaced(partition)) return;
   // It stays in the set, which keeps its WAL: after a restart, it must reach the commit epoch
   // again.
   replica.mark_dropped();
   loading_partitions_.insert(partition);
-  loads.install_partition(
+  loads_.install_partition(
       partition, commit,
       [this, partition, position = commit.position](std::unique_ptr<Partition> graph) {
         loading_partitions_.erase(partition);
@@ -217,7 +217,7 @@ void ReplicaManager::append_progress(ProgressReport& report, std::vector<ServerI
   follower_.append_progress(report, members);
   for (ReplicaProgress& replica : report.replicas) {
     if (std::ranges::count(finished_copies_, replica.partition, &Replica::get_id) > 0 ||
-        loading_partitions_.contains(replica.partition))
+        (loading_partitions_.contains(replica.partition) && !loads_.is_waiting()))
       replica.is_progressing = true;
     const auto copier = copiers_.find(replica.partition);
     if (copier == copiers_.end()) continue;

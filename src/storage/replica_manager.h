@@ -20,13 +20,13 @@ namespace epochgraph::storage {
 class ReplicaManager {
  public:
   // Starts following the log with the replicas in `dependencies.replica_set`.
-  explicit ReplicaManager(const SubscriptionDependencies& dependencies);
+  ReplicaManager(const SubscriptionDependencies& dependencies, LoadService& loads);
 
   // Called after a topology change, and periodically. Not from a StorageEvents handler.
   void reconcile_replicas();
-  // Replaces the empty `replica` by the graph that `loads` builds, or else by a peer's copy. Not
+  // Replaces the empty `replica` by the graph that `loads_` builds, or else by a peer's copy. Not
   // from a StorageEvents handler.
-  void install_load(Replica& replica, const LoadCommitEpoch& commit, LoadService& loads);
+  void install_load(Replica& replica, const LoadCommitEpoch& commit);
   LogFollower& get_follower() { return follower_; }
   // See ProgressReporter::SubscriptionSource.
   void append_progress(ProgressReport& report, std::vector<ServerId>& members) const;
@@ -51,6 +51,7 @@ class ReplicaManager {
   void store_copy_sources();
 
   SubscriptionDependencies dependencies_;
+  LoadService& loads_;
   LogFollower follower_;
   CopySourceFile copy_sources_{dependencies_.context};
   std::map<PartitionId, std::unique_ptr<ReplicaCopier>> copiers_;

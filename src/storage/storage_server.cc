@@ -166,7 +166,8 @@ class StorageServer::Components final : private StorageEvents {
     });
     loads_.start_service();
     checkpointer_.emplace(context_, replica_set_, *wal_);
-    manager_.emplace(SubscriptionDependencies{context_, hosting_, replica_set_, *wal_, *this});
+    manager_.emplace(SubscriptionDependencies{context_, hosting_, replica_set_, *wal_, *this},
+                     loads_);
     manager_->reconcile_replicas();
   }
 
@@ -236,9 +237,8 @@ class StorageServer::Components final : private StorageEvents {
   void handle_load_commit(const ReplicaPtr& replica, const DeliveredEpoch& epoch) override {
     LoadCommitEpoch commit{epoch.position, epoch.timestamp,
                            std::make_shared<const Catalog>(*epoch.catalog)};
-    context_.loop.defer_task([this, replica, commit = std::move(commit)] {
-      manager_->install_load(*replica, commit, loads_);
-    });
+    context_.loop.defer_task(
+        [this, replica, commit = std::move(commit)] { manager_->install_load(*replica, commit); });
   }
 
   void handle_digest_epoch(Replica& replica) override { digests_.handle_digest_epoch(replica); }

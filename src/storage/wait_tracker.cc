@@ -15,11 +15,12 @@ struct WorkDescription {
 };
 
 // Indexed by WaitingWork.
-constexpr std::array<WorkDescription, 7> kDescriptions{{{"next epoch", "memory"},
+constexpr std::array<WorkDescription, 8> kDescriptions{{{"next epoch", "memory"},
                                                         {"index build", "memory"},
                                                         {"hub split", "memory"},
                                                         {"checkpoint load", "memory"},
                                                         {"replica copy", "memory"},
+                                                        {"build of a bulk load", "memory"},
                                                         {"checkpoint", "disk space"},
                                                         {"catch-up", "disk space"}}};
 

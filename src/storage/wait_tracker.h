@@ -16,6 +16,7 @@ enum class WaitingWork : std::uint8_t {
   kHubSplit,
   kCheckpointLoad,
   kReplicaCopy,
+  kBulkBuild,
   kCheckpointWrite,  // For disk space, like the next one.
   kCatchUp,
 };

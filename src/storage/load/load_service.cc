@@ -62,10 +62,8 @@ void LoadService::reconcile_load() {
     for (const PartitionId partition : load_->list_partitions()) {
       if (!is_current || !needs_load(partition)) load_->remove_partition(partition);
     }
-    if (is_current) expire_committed_load();
     if (load_->list_partitions().empty()) {
       load_.reset();
-      expiry_time_.reset();
       may_have_obsolete_files_ = true;
     }
   }
@@ -74,15 +72,6 @@ void LoadService::reconcile_load() {
   if (!load_) return;
   load_->set_catalog(catalog_);
   load_->advance_load();
-}
-
-// Once the commit epoch has closed, peers have the graph and may apply deletes to it.
-void LoadService::expire_committed_load() {
-  const format::StoredLoad& load = *catalog_->load;
-  if (!load.is_committed() || replica_set_.get_closed_epoch() < load.commit_epoch) return;
-  const MonotonicTime now = context_.loop.get_time();
-  if (!expiry_time_) expiry_time_ = now + context_.settings.erasure.get_load_idle_timeout();
-  if (now >= *expiry_time_) load_->abandon_installs();
 }
 
 void LoadService::open_load() {

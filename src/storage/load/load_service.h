@@ -25,11 +25,12 @@ class LoadService {
   // `callback` runs later. The caller has dropped the partition's empty replica.
   void install_partition(PartitionId partition, const LoadCommitEpoch& commit,
                          InstallCallback callback);
+  // See ServerLoad::is_waiting.
+  bool is_waiting() const { return load_ && load_->is_waiting(); }
 
  private:
   ServerLoad* find_load(Epoch begin_epoch);
   bool needs_load(PartitionId partition) const;
-  void expire_committed_load();
   void open_load();
   void remove_obsolete_files();
 
@@ -40,7 +41,6 @@ class LoadService {
   Epoch last_begin_epoch_;  // Of the last load that open_load has seen.
   bool may_have_obsolete_files_ = true;
   std::optional<ServerLoad> load_;
-  std::optional<MonotonicTime> expiry_time_;  // Of the runs of a committed `load_`.
 };
 
 }  // namespace epochgraph::storage

@@ -89,25 +89,21 @@ void ServerLoad::install_partition(PartitionId partition, const LoadCommitEpoch&
 }
 
 void ServerLoad::remove_partition(PartitionId partition) {
-  if (partitions_.at(partition).install_callback) return;
+  if (const PartitionState& state = partitions_.at(partition); state.install_callback) {
+    const bool is_writing = state.state_hash && state.graph == nullptr;
+    if (!is_writing) finish_install(partition, nullptr);
+    return;
+  }
   destroy_on_worker(context_.loop, std::move(partitions_.extract(partition).mapped().graph));
   repairs_.erase(partition);
   store_.remove_partition(partition);
-}
-
-void ServerLoad::abandon_installs() {
-  for (const PartitionId partition : list_partitions()) {
-    const PartitionState& state = partitions_.at(partition);
-    const bool is_writing = state.state_hash && state.graph == nullptr;
-    if (is_writing) continue;
-    state.install_callback ? finish_install(partition, nullptr) : remove_partition(partition);
-  }
 }
 
 void ServerLoad::advance_load() {
   if (!catalog_->load->is_sealed()) return;
   store_.set_max_run_count(catalog_->load->compute_totals().run_count);
   if (context_.loop.get_time() >= retry_time_) resource_status_ = {};
+  if (waiting_work_) context_.waits.record_wait(*waiting_work_);
   update_repair(kReplicatedSliceId);
   for (const PartitionId partition : list_partitions()) {
     update_repair(partition);
@@ -183,6 +179,7 @@ void ServerLoad::handle_failure(PartitionId partition, const Error& error) {
   if (error.code == ErrorCode::kLimitExceeded || is_disk_full(error)) {
     spdlog::error("the bulk load is delayed: {}", error.message);
     resource_status_ = Error{ErrorCode::kLimitExceeded, error.message};
+    waiting_work_ = is_disk_full(error) ? WaitingWork::kCheckpointWrite : WaitingWork::kBulkBuild;
     retry_time_ = context_.loop.get_time() + kResourceRetryDelay;
   } else if (error.code == ErrorCode::kDataLoss) {
     spdlog::error("{}; recovering the runs from peers", error.message);
@@ -254,6 +251,7 @@ void ServerLoad::start_partition_build(PartitionId partition) {
                                        replicated_pin_->get_store()->estimate_checkpoint_bytes();
               state.graph = std::move(built->partition);
               state.state_hash = built->state_hash;
+              waiting_work_.reset();
             }
             advance_load();
           }));
@@ -307,6 +305,7 @@ void ServerLoad::write_checkpoint(PartitionId partition, PartitionState& state) 
                    }
                    spdlog::info("wrote the checkpoint of the loaded partition {} in {} ms",
                                 partition, (context_.loop.get_time() - start_time) / 1ms);
+                   waiting_work_.reset();
                    finish_install(partition, std::move(graph));
                    advance_load();
                  }));

@@ -46,11 +46,10 @@ class ServerLoad {
   // Requires has_partition. `callback` runs later.
   void install_partition(PartitionId partition, const LoadCommitEpoch& commit,
                          InstallCallback callback);
-  // Frees the partition's memory and runs, unless it is being installed.
+  // Frees the partition's memory and runs, unless its checkpoint is being written.
   void remove_partition(PartitionId partition);
-  // Removes every partition whose checkpoint is not being written, so that it is copied from a
-  // peer.
-  void abandon_installs();
+  // True from a lack of memory or disk space until the next finished build or checkpoint.
+  bool is_waiting() const { return waiting_work_.has_value(); }
 
   void handle_delivery(ServerId sender, const RunDelivery& delivery);
   void handle_repair_request(ServerId sender, RunRepairRequest request);
@@ -102,6 +101,7 @@ class ServerLoad {
   // A lack of memory or disk space, which delays builds and checkpoints until `retry_time_`.
   Status resource_status_;
   MonotonicTime retry_time_;
+  std::optional<WaitingWork> waiting_work_;
   const std::shared_ptr<std::atomic<bool>> is_cancelled_ = std::make_shared<std::atomic<bool>>();
   TaskScope scope_;
 };
