@@ -21,6 +21,7 @@ void FaultInjector::start_faults(std::string_view required_kind) {
       {"cut_all_power", &FaultInjector::cut_all_power},
       {"cut_all_power_with_slow_disks", &FaultInjector::cut_all_power_with_slow_disks},
       {"restart_without_partition", &FaultInjector::restart_without_partition},
+      {"restart_after_acknowledgement", &FaultInjector::restart_after_acknowledgement},
       {"pause_server", &FaultInjector::pause_server},
       {"pause_partition", &FaultInjector::pause_partition},
       {"isolate_random_group", &FaultInjector::isolate_random_group},
@@ -229,6 +230,14 @@ bool FaultInjector::restart_without_partition() {
   }
   schedule_repair([this, replicas] {
     for (const ServerId id : replicas) schedule_restart(id);
+  });
+  return true;
+}
+
+// A write that an acknowledgement has not waited for is durable a few milliseconds later.
+bool FaultInjector::restart_after_acknowledgement() {
+  workload_.run_after_acknowledgement([this] {
+    if (is_active_) restart_without_partition();
   });
   return true;
 }

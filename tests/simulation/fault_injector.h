@@ -56,6 +56,7 @@ class FaultInjector {
   bool cut_all_power();
   bool cut_all_power_with_slow_disks();
   bool restart_without_partition();
+  bool restart_after_acknowledgement();
   bool pause_server();
   bool pause_partition();
   bool isolate_random_group();

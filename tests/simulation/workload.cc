@@ -169,6 +169,8 @@ void Workload::send_events(std::size_t stream, std::uint64_t first_seq, std::uin
       history_.report_violation(ViolationKind::kMinorityWrite,
                                 fmt::format("cut-off n{} accepted seq {}", gateway_id, last_seq));
     }
+    if (acknowledgement_task_ && reply->acknowledged_seq > history_.get_acknowledged_seq(stream))
+      simulator_.scheduler.schedule_task(0ns, std::exchange(acknowledgement_task_, nullptr));
     history_.check_stream_reply(stream, *reply, get_now());
   };
   cluster_.call_gateway(gateway_id,

@@ -26,6 +26,11 @@ class Workload {
   // accept no event that is generated later.
   void set_minority_gateway(std::optional<ServerId> gateway);
 
+  // Runs `task` directly after the next acknowledgement of new events. Replaces an earlier task.
+  void run_after_acknowledgement(std::function<void()> task) {
+    acknowledgement_task_ = std::move(task);
+  }
+
   // Sends every probe query through every gateway, and returns the first failure, if any.
   std::optional<std::string> verify_final_state();
 
@@ -64,6 +69,7 @@ class Workload {
   std::uint64_t large_value_count_ = 0;
   std::uint64_t burst_count_ = 0;
   std::string last_ingest_error_;
+  std::function<void()> acknowledgement_task_;
   std::vector<Reader> readers_;
   std::optional<ServerId> minority_gateway_;
   std::vector<std::uint64_t> seqs_before_isolation_;
