@@ -117,7 +117,8 @@ TEST(TimelineMirrorTest, MirrorListsPositionsWhileThePrimaryWrites) {
 }
 
 TEST(TimelineMirrorTest, MirrorFollowsARestore) {
-  EpochTimeline primary(nullptr), mirror(nullptr);
+  const CatalogPtr catalog = std::make_shared<const Catalog>();
+  EpochTimeline primary(catalog), mirror(catalog);
   const auto append_epoch = [&](const EpochSummary& summary) {
     ASSERT_TRUE(primary.apply_update({.base = EpochSummary(), .epochs = {summary}}, {}));
     mirror.apply_mirror_changes(primary.export_changes(), {});
