@@ -23,6 +23,24 @@ Replacing the empty cluster's schema would let a gateway with the old one encode
   A new cluster with the old `id_hash_key` avoids the difference.
 
 **Test.** `test_later_restore_has_higher_epochs` in `tests/cluster/test_backup_faults.py` fails with 0.2.0.
-`tests/known_bugs/test_streams_and_restores.py` shows the refused schema.
 
 **Cost.** None.
+
+## Closure: the bulk load carries the schema
+
+From cluster version 4 on, a restore replaces any schema of an empty cluster. Two later changes removed the obstacles above:
+the commit of a bulk load replaces every replica by a newly built one, and every batch names the catalog of its encoding.
+
+| Where the schema changes | Result |
+| --- | --- |
+| In an epoch before the load | Every table, index and replicated column of a live replica needs a reset path, for this one case. Not built. |
+| In the load's first epoch, ignored by the old replicas | Their checkpoints would hold another catalog than the log under the same version. Not built. |
+| **In the commit epoch** | Chosen. The load's state holds the schema, and runs and builds use it. No graph ever sees both schemas, and an abort leaves the cluster's own. |
+
+A batch of an earlier catalog can be well-formed under the new one and mean other labels, so the leader refuses it without decoding it.
+Definitions that only the cluster had are lost, which a note reports. Merging them in was rejected: a `PUT` afterwards does that under the usual rules.
+
+The order of ties stays unspecified, so its expected failure is deleted.
+
+**Tests.** `test_restore_replaces_the_schema_of_an_empty_cluster` has the swapped labels with indexes that broke the first
+attempt. `LeaderLoadsTest.ReplacedSchemaRefusesBatchesOfEarlierCatalogs` has the lagging gateway.

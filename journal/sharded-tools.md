@@ -36,8 +36,39 @@ rejected: repeating a killed command with it would add a third time. Changed or 
 A wait for other shards or for the build ends after 30 minutes without progress. `--retry-seconds` is too short for that, since a
 shard shows no progress while it validates its files.
 
+## On top of 0.2.1
+
+The sections above describe the first implementation, which was made on 0.2.0. It changed as follows.
+
+| Subject | Change and reason |
+| --- | --- |
+| The table of ids | The lock-free table was dropped, because it could not spill to disk. The hash map of 0.2.1 stays, at about 50 instead of 30 bytes per id. |
+| Restores through the log | They stay, for clusters below version 4 and for restores that began there. Using the log for small backups too was rejected: `--abort` and the replacement of the schema would then depend on the size. |
+| Row numbers | Gone with `--id-from`, so a bulk import needs no reservation, and shards can derive ids. |
+| The directory's lock | A backup shard locks one byte of the lock file for each of its partitions, so shards share a directory, and two writers of one file exclude each other. A shard's manifest has the epoch's time, since two clusters have equal epoch numbers. |
+| The manifest's version | 3 only if the contents need it, so a backup without such contents still restores with 0.2.1. |
+
+Three cases exited with 0 without their rows. All were found by reading the code.
+
+- A shard waited for the commit while its load was aborted and begun again with other files, under the same name. A loader now
+  sends its totals once more after the commit, and the leader compares them.
+- A shard was repeated after another stream had deleted its rows. It now fails.
+- An import was repeated after a longer `ttl`, or after a drop and a new declaration of a name. No stream had written, so it
+  counted as loaded. A hash of the schema in the stream's name misses a `ttl` that is shortened and set back. The catalog's
+  version changes at each hub split and starts over in a restore. Loading every finished import again would send a whole bulk
+  load through the log if its command was killed after the commit. So the schema counts such changes, and the name has the count.
+
+0.2.1 numbers a run by the events of all other streams. Two equal commands beside a live stream can then get two names, which
+is harmless until a column is a `sum`. Such files get the last run's number plus one.
+
+The test of 0.2.1 that restores 140 MB of ids within 128 MiB failed with the bulk load. The first guess was the runs, which
+were bounded only by the size of their entries, although an edge's 12-byte hashes can become ids of any length. Bounding the
+records was necessary, but the test still failed. The HTTP client copied each body into two alternating buffers, which grew by
+doubling, up to 20 MiB each. It now sends a body in chunks of 256 KiB.
+
 ## Measurements
 
+These are of the first implementation.
 Scale 0.1 (12.4 million rows), 12 partitions, one replica, three storage servers. Servers and client shared 8 hardware
 threads of a host with a load average of 43 to 71, so the CPU times are more reliable than the wall times. Three
 alternating runs.

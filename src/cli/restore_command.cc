@@ -71,7 +71,7 @@ class Restore {
         manifest_(read_backup_manifest(options.directory)),
         stream_(get_stream_name(manifest_)),
         first_epoch_(choose_first_epoch(manifest_)),
-        graph_(options.get_load_options(), stream_) {}
+        graph_(options.get_load_options(), stream_, manifest_.schema_json) {}
 
   const BackupManifest& get_manifest() const { return manifest_; }
 
@@ -223,12 +223,20 @@ class Restore {
     }
   }
 
+  // Without hidden and dropped definitions.
+  Schema fetch_declared_schema() {
+    return get_or_throw(parse_schema_json(
+        get_or_throw(client_.send_with_retries({"GET", "/v1/schema"}, retry_duration_))));
+  }
+
+  bool is_declared_as_in_backup(const Schema& schema) const {
+    return format_declared_schema_json(schema) ==
+           format_declared_schema_json(get_or_throw(parse_schema_json(manifest_.schema_json)));
+  }
+
   // A restore that began on 0.2.0 did not protect the schema, by whose ids records are stored.
   void check_schema() {
-    if (manifest_.uses_fourth_version_features()) return;
-    const Schema schema = get_or_throw(parse_schema_json(
-        get_or_throw(client_.send_with_retries({"GET", "/v1/schema"}, retry_duration_))));
-    if (schema == get_or_throw(parse_schema_json(manifest_.schema_json))) return;
+    if (is_declared_as_in_backup(fetch_declared_schema())) return;
     throw_error(ErrorCode::kInvalidSchema,
                 "the cluster's schema was changed during the restore; restore into a new cluster");
   }
@@ -255,7 +263,15 @@ class Restore {
   }
 
   void prepare_cluster(Epoch first_epoch) {
-    if (graph_.fetch_position() == 0) {
+    const bool has_records = graph_.fetch_position() > 0;
+    if (const Schema schema = fetch_declared_schema();
+        !has_records && schema != Schema() &&
+        fetch_cluster_version(client_, retry_duration_) >= kFourthClusterVersion) {
+      if (!is_declared_as_in_backup(schema))
+        fmt::print(stderr, "note: the backup's schema replaces that of the empty cluster\n");
+      return advance_positions({first_epoch});
+    }
+    if (!has_records) {
       get_or_throw(
           client_.send_with_retries({"PUT", "/v1/schema", manifest_.schema_json}, retry_duration_));
     }

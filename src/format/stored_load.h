@@ -4,7 +4,9 @@
 
 #include <cstdint>
 #include <map>
+#include <optional>
 #include <string>
+#include <utility>
 #include <vector>
 
 #include "base/ids.h"
@@ -32,6 +34,14 @@ struct RunTotals {
   bool operator==(const RunTotals&) const = default;
 };
 
+// The schema that replaces the catalog's at the commit of a restore's load.
+struct StoredReplacementSchema {
+  std::string schema_json;
+  // Pairs of a LabelId and a PropertyId.
+  std::vector<std::pair<std::uint16_t, std::uint16_t>> replicated_properties;
+  bool operator==(const StoredReplacementSchema&) const = default;
+};
+
 // A load begins, is sealed when its last share is finished, and is committed. An abort removes it.
 struct StoredLoad {
   Epoch begin_epoch;  // Identifies the load.
@@ -44,6 +54,9 @@ struct StoredLoad {
   // The epoch whose graph is the built one. It has no records. 0 until the load is committed.
   Epoch commit_epoch;
   std::vector<std::uint64_t> state_hashes;  // Of the committed partitions, indexed by PartitionId.
+  std::optional<StoredReplacementSchema> replacement;  // Until the commit.
+  bool has_replaced_schema =
+      false;  // The ids of all catalogs before the commit have another meaning.
 
   bool is_sealed() const { return seal_epoch != Epoch(); }
   bool is_committed() const { return commit_epoch != Epoch(); }

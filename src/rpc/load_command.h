@@ -32,6 +32,7 @@ inline Status check_version_supports_loads(const Catalog& catalog) {
 struct BeginLoad {
   std::string stream;
   std::uint32_t share_count = 0;
+  std::optional<std::string> schema_json;  // Of a restore's backup; replaces the cluster's.
 };
 // The last share seals the load.
 struct FinishLoadShare {

@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include "base/text.h"
+#include "model/loaded_catalog.h"
 #include "sequencer/admission/write_preconditions.h"
 #include "sequencer/leader.h"
 
@@ -36,7 +37,7 @@ Status Leader::execute_command(const ChangeLoad& command) {
   if (catalog.load && catalog != get_open_catalog()) {
     if (std::holds_alternative<BeginLoad>(command.change))
       RETURN_IF_ERROR(preconditions.check_load_start(catalog.load->stream));
-    RETURN_IF_ERROR(clock_.check_load_time(catalog.schema));
+    RETURN_IF_ERROR(clock_.check_load_time(make_loaded_catalog(catalog).schema));
     RETURN_IF_ERROR(check_catalog_memory(catalog));
     if (const auto* commit = std::get_if<CommitLoad>(&command.change))
       RETURN_IF_ERROR(admit_load_positions(*catalog.load, *commit));

@@ -90,6 +90,39 @@ TEST_F(LeaderLoadsTest, LoadAndRestoreExcludeEachOther) {
   EXPECT_EQ(run_command(cancellation), std::nullopt);
 }
 
+TEST_F(LeaderLoadsTest, ReplacedSchemaRefusesBatchesOfEarlierCatalogs) {
+  Schema schema = cluster.catalog->schema;
+  schema.labels.push_back({.name = "Other", .id_type = ScalarType::kInt});
+  std::ranges::reverse(schema.labels);
+  const std::string json = format_schema_json(schema);
+  EXPECT_EQ(change_load(BeginLoad{"load", 1, json}), kInvalidRequest);
+  ASSERT_EQ(run_command(make_restore_start(schema)), std::nullopt);
+  EXPECT_EQ(change_load(BeginLoad{kTestRestoreStream, 1, "{"}), kInvalidSchema);
+  begin_epoch =
+      cluster.submit_command(ChangeLoad{.change = BeginLoad{kTestRestoreStream, 1, json}}).epoch;
+  ASSERT_EQ(change_load(kShare), std::nullopt);
+  ASSERT_EQ(commit_load(), std::nullopt);
+  const AdvancePositions completion{.streams = {{std::string(kRestoreCompletionStream), 1}}};
+  const Epoch completion_epoch = cluster.submit_command(completion).epoch;
+
+  std::string records;
+  append_record({.operation = Operation::kUpsertNode, .node = {LabelId(0), Scalar::make_int(1)}},
+                records);
+  const auto submit_batch = [&](Epoch catalog_version) {
+    return get_error_code(cluster.wait_for_reply(
+        cluster.send_request(SubmitBatch{.timeout = 1s,
+                                         .stream = "live",
+                                         .last_position = 1,
+                                         .records = records,
+                                         .validation = {BatchValidation{catalog_version}}})));
+  };
+  // The second round is a replay.
+  for (int round = 0; round < 2; ++round) {
+    EXPECT_EQ(submit_batch(begin_epoch), kUnavailable);
+    EXPECT_EQ(submit_batch(completion_epoch), std::nullopt);
+  }
+}
+
 TEST_F(LeaderLoadsTest, LoadAndSourceExcludeEachOther) {
   const UpdateMetadata creation{{{make_lease_key("cards"), "lease"}}};
   ASSERT_EQ(begin_load(), std::nullopt);

@@ -5,7 +5,9 @@
 #include <algorithm>
 
 #include "base/text.h"
+#include "model/loaded_catalog.h"
 #include "rpc/gateway_messages.h"
+#include "rpc/restore_record.h"
 
 namespace epochgraph {
 namespace {
@@ -36,9 +38,13 @@ Status apply_change(const BeginLoad& begin, const LoadChangeContext& context, Ca
     }
   }
   if (catalog.load) return make_load_refusal("the cluster is not empty");
+  if (begin.schema_json && !is_restore_stream(begin.stream))
+    return make_error(kInvalid, "only the bulk load of a restore can replace the schema");
   // An empty graph has no values to backfill.
-  if (catalog.promoted_property) catalog = finish_promotion(catalog);
-  catalog.load = {context.epoch, begin.stream, begin.share_count};
+  Catalog next = finish_promotion(catalog);
+  next.load = {context.epoch, begin.stream, begin.share_count};
+  if (begin.schema_json) RETURN_IF_ERROR(set_replacement_schema(*begin.schema_json, next));
+  catalog = std::move(next);
   context.announced_runs = {};
   return {};
 }
@@ -75,18 +81,20 @@ Status apply_change(const AnnounceLoadRun& run, const LoadChangeContext& context
   const auto get_index_bytes = [&](const ReplicatedProperty& index) {
     return announced.index_bytes[index];
   };
-  std::vector<ReplicatedProperty>& indexes = catalog.replicated_properties;
+  Catalog loaded = make_loaded_catalog(catalog);
+  std::vector<ReplicatedProperty>& indexes = loaded.replicated_properties;
   std::uint64_t total_bytes = 0;
   for (const ReplicatedProperty& index : indexes) total_bytes += get_index_bytes(index);
   while (total_bytes > context.max_replicated_index_bytes) {
     const auto largest = std::ranges::max_element(indexes, {}, get_index_bytes);
-    const LabelDefinition& label = catalog.schema.get_label(largest->label);
+    const LabelDefinition& label = loaded.schema.get_label(largest->label);
     spdlog::warn(
         "the index on {}.{} becomes partition-local: the load exceeds max_replicated_index_bytes",
         label.name, label.properties[largest->property.value].name);
     total_bytes -= get_index_bytes(*largest);
     indexes.erase(largest);
   }
+  set_loaded_replicated_properties(std::move(indexes), catalog);
   return {};
 }
 
@@ -101,6 +109,7 @@ Status apply_change(const CommitLoad& commit, const LoadChangeContext& context, 
   }
   load.commit_epoch = context.epoch;
   load.state_hashes = commit.state_hashes;
+  catalog = make_loaded_catalog(std::move(catalog));
   return {};
 }
 

@@ -29,7 +29,7 @@ Status apply_load_change(const ChangeLoad& command, const LoadChangeContext& con
                          Catalog& catalog);
 
 // True from the begin of a load to its abort or through its commit epoch. Such an epoch has no
-// records, and keeps the schema and the placement.
+// records, and keeps the placement. Only the commit may change the schema.
 bool is_load_epoch(const Catalog& catalog, Epoch epoch);
 
 }  // namespace epochgraph

@@ -344,9 +344,6 @@ def test_refusals_change_nothing(start_cluster, small_backup, tmp_path):
     assert client.send_request("GET", "/v1/schema").body["nodes"] == {}
 
     client.put_schema({"nodes": {"Person": SCHEMA["nodes"]["Person"]}, "edges": {}})
-    result = run_command("restore", "--url", cluster.get_url(), "--from", small_backup, check=False)
-    assert result.returncode == 1 and "another schema" in result.stderr
-
     client.append_events([upsert_node(("Person", 1))])
     for command, flag, message in [
         ("restore", "--from", "not empty"),

@@ -1,6 +1,7 @@
 """`restore` as a bulk load, and backups and restores by several shards."""
 
 import shutil
+import signal
 from pathlib import Path
 
 import pytest
@@ -154,3 +155,54 @@ def test_restore_keeps_merge_state_and_dropped_definitions(start_cluster, tmp_pa
     assert client.fetch_rows(query) == [[6, 30, "a", "KEPT"]]
     client.append_events([upsert_node(node, version=20, email="newer")])
     assert client.fetch_rows(query) == [[6, 30, "newer", "KEPT"]]
+
+
+@pytest.mark.parametrize("other_labels", [["B", "A"], ["B"], ["C", "D", "B", "A"]], ids="".join)
+def test_restore_replaces_the_schema_of_an_empty_cluster(
+    start_cluster, tmp_path, other_labels: list[str]
+) -> None:
+    def make_schema(labels: list[str]) -> dict:
+        """Every label has two indexes, whose types and order depend on the label."""
+        nodes, edges = {}, {}
+        for label in labels:
+            properties = (
+                {"n": "int", "s": "string"} if label == "A" else {"s": "string", "n": "int"}
+            )
+            id_type = "int" if label == "A" else "string"
+            nodes[label] = {"id": id_type, "props": properties, "index": ["n", "s"]}
+            edges[f"TO_{label}"] = {"endpoints": [["B", label]], "props": properties}
+        return {"nodes": nodes, "edges": edges}
+
+    source = start_cluster(**LAYOUT)
+    client = source.create_client()
+    client.put_schema(make_schema(["A", "B"]))
+    events = [upsert_node(("A", 1), n=2, s="a"), upsert_node(("B", "x"), n=3, s="b")]
+    events.append(upsert_edge("TO_A", ("B", "x"), ("A", 1), n=4, s="e"))
+    client.append_events(events)
+    expected_schema = client.send_request("GET", "/v1/schema").body
+    run_command("backup", "--url", source.get_url(), "--to", tmp_path / "backup")
+    source.stop_nodes()
+
+    target = start_cluster(**LAYOUT, storage_nodes=1)
+    client, url = target.create_client(), ["--url", target.get_url()]
+    client.put_schema(make_schema(other_labels))
+    own_schema = client.send_request("GET", "/v1/schema").body
+    index_query = "MATCH (b:B) WHERE b.n > 0 RETURN b.id, b.s"
+    assert client.fetch_rows(index_query) == []
+    arguments = ["restore", "--from", tmp_path / "backup"]
+    kill_command_at_request(client.address, "/v1/restore/load/shares", 0, *arguments)
+    run_command("restore", "--abort", *url)
+    assert client.send_request("GET", "/v1/schema").body == own_schema
+
+    assert "replaces" in run_command(*arguments, *url).stderr
+    query = "MATCH (b:B {id: 'x'})-[e:TO_A]->(a:A) RETURN a.n, a.s, b.n, b.s, e.n, e.s"
+    for value in (2, 3):
+        assert client.send_request("GET", "/v1/schema").body == expected_schema
+        assert client.fetch_rows(index_query) == [["x", "b"]]
+        assert client.fetch_rows(query) == [[value, "a", 3, "b", 4, "e"]]
+        assert client.post_events("events", events, 1).get_success_body()["skipped_count"] == 3
+        client.append_events([upsert_node(("A", 1), n=3)])
+        if value == 2:
+            target.signal_nodes([node["id"] for node in target.get_nodes()], signal.SIGKILL)
+            target.start_nodes()
+            client = target.create_client()

@@ -95,7 +95,7 @@ def run_producer(address: str, stream: str, events: list[dict]) -> Iterator[thre
 
 def test_restore_with_restarts_and_live_producers_loses_nothing(start_cluster, backup_directory):
     cluster = start_cluster(partitions=2, replicas=1)
-    interrupt_restore(cluster, backup_directory, "/v1/schema", 0)
+    interrupt_restore(cluster, backup_directory, "/v1/schema", 1)
     updates = [upsert_node(("Account", index), risk=7) for index in range(ACCOUNT_COUNT)]
     reply = post_to_starting_gateway(cluster, "flags", updates)
     assert reply.status == 503 and "restore" in reply.body
@@ -120,8 +120,10 @@ def test_restore_with_restarts_and_live_producers_loses_nothing(start_cluster, b
 
 def test_schema_cannot_change_during_a_restore(start_cluster, backup_directory):
     cluster = start_cluster(partitions=1, replicas=1)
-    client = cluster.create_client()
     interrupt_restore(cluster, backup_directory, "/v1/restore", 1)
+    reply = post_to_starting_gateway(cluster, "flags", [upsert_node(("Account", 1), risk=7)])
+    assert reply.status == 503 and "restore" in reply.body
+    client = cluster.create_client()
     reordered_schema = make_schema("balance", "risk")
     assert client.send_request("PUT", "/v1/schema", reordered_schema).error_code == "UNAVAILABLE"
     run_command("restore", "--url", cluster.get_url(), "--from", backup_directory)

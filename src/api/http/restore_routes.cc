@@ -91,8 +91,9 @@ Status check_cluster_is_empty(const EpochTimeline& timeline, const RestoreReques
     return refuse("it has a Kafka source");
   }
   // Records and the hashes of events depend on the order of the schema's declarations.
-  const Schema& schema = timeline.get_newest_catalog()->schema;
-  if (schema != Schema() && schema != backup_schema) {
+  const Catalog& catalog = *timeline.get_newest_catalog();
+  if (catalog.cluster_version < kFourthClusterVersion && catalog.schema != Schema() &&
+      catalog.schema != backup_schema) {
     return refuse("it has another schema, or another order of its declarations");
   }
   return {};

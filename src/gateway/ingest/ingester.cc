@@ -246,6 +246,11 @@ void Ingester::retry_with_newest_schema(const JobPtr& job) {
       error.message += "; under the last known schema, " + job->batch.get_error().message;
       return finish_job(*job, std::move(error));
     }
+    // The events may be valid under the schema that an incomplete restore has yet to install.
+    if (const Status restore = check_restore_is_complete(view_.get_timeline()); !restore) {
+      release_body(*job);
+      return finish_job(*job, restore.get_error());
+    }
     const bool is_current =
         job->catalog->schema == view_.get_timeline().get_newest_catalog()->schema &&
         job->accepted_seq == get_stream_progress(job->request.stream).accepted_seq;

@@ -89,7 +89,9 @@ void LoadCoordinator::begin_load(LoadRequest request, Duration timeout,
     // A leader of an earlier release cannot decode the command.
     if (status) status = check_version_supports_loads(*get_catalog());
     if (!status) return callback(status.get_error());
-    submit_change({.change = BeginLoad{std::move(request.stream), request.share_count}}, deadline,
+    submit_change({.change = BeginLoad{std::move(request.stream), request.share_count,
+                                       std::move(request.schema_json.value)}},
+                  deadline,
                   [this, deadline, callback = std::move(callback)](const Status& outcome) mutable {
                     if (!outcome) return callback(outcome.get_error());
                     report_status(deadline, std::move(callback));

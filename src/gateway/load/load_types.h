@@ -12,6 +12,7 @@
 #include <string_view>
 #include <vector>
 
+#include "base/trailing_field.h"
 #include "rpc/gateway_messages.h"
 #include "rpc/load_command.h"
 
@@ -23,6 +24,7 @@ inline constexpr std::size_t kMaxLoadPositionCount = 4096;
 struct LoadRequest {
   std::string stream;  // Names the load. The commit sets its position to the total row count.
   std::uint32_t share_count = 1;
+  TrailingField<std::string> schema_json;  // See BeginLoad.
 };
 
 // The body of POST /v1/load/runs. Rows combine in the order of (number, index in `records`).

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "graph/bulk/bulk_build.h"
+#include "model/loaded_catalog.h"
 #include "model/slicer.h"
 #include "rpc/restore_record.h"
 
@@ -84,13 +85,20 @@ Status RunSender::check_run_memory(std::size_t byte_count) const {
   return {};
 }
 
-void RunSender::send_run(LoadRun run, std::unique_ptr<std::string> body, CatalogPtr catalog,
+CatalogPtr RunSender::get_loaded_catalog(const CatalogPtr& catalog) {
+  if (!catalog->load->replacement) return catalog;
+  if (loaded_catalog_ == nullptr || loaded_catalog_->version != catalog->version)
+    loaded_catalog_ = std::make_shared<const Catalog>(make_loaded_catalog(*catalog));
+  return loaded_catalog_;
+}
+
+void RunSender::send_run(LoadRun run, std::unique_ptr<std::string> body, const CatalogPtr& catalog,
                          MonotonicTime deadline, StatusCallback callback) {
   if (Status status = check_run_memory(body->size()); !status) return callback(std::move(status));
   const std::uint64_t id = context_.loop.generate_random();
   pending_bytes_ += body->size();
   const std::size_t byte_count = body->size();
-  runs_[id] = {std::move(run), std::move(body),     std::move(catalog),
+  runs_[id] = {std::move(run), std::move(body),     get_loaded_catalog(catalog),
                deadline,       std::move(callback), byte_count};
   start_split(id);
 }
@@ -116,7 +124,7 @@ void RunSender::announce_run(std::uint64_t id) {
       run.deadline, [this, id, &run](Status status) {
         if (status) status = check_load_is_current(run);
         if (!status) return finish_run(id, std::move(status));
-        const CatalogPtr& catalog = view_.get_timeline().get_newest_catalog();
+        const CatalogPtr catalog = get_loaded_catalog(view_.get_timeline().get_newest_catalog());
         if (catalog->replicated_properties == run.catalog->replicated_properties)
           return start_delivery(id);
         run.catalog = catalog;

@@ -30,7 +30,7 @@ class RunSender {
 
   void register_handlers();
   // `body` owns the records of `run`. `catalog` has the run's load.
-  void send_run(LoadRun run, std::unique_ptr<std::string> body, CatalogPtr catalog,
+  void send_run(LoadRun run, std::unique_ptr<std::string> body, const CatalogPtr& catalog,
                 MonotonicTime deadline, StatusCallback callback);
 
  private:
@@ -56,6 +56,7 @@ class RunSender {
 
   static Status encode_run(const LoadRun& run, const Catalog& catalog, EncodedRun& encoded);
   Status check_run_memory(std::size_t byte_count) const;
+  CatalogPtr get_loaded_catalog(const CatalogPtr& catalog);
   void start_split(std::uint64_t id);
   // Splits the run again if the announcement demotes an index, whose values would otherwise go to
   // every server.
@@ -77,6 +78,7 @@ class RunSender {
   ChangeSubmitter submit_change_;
   std::map<std::uint64_t, PendingRun> runs_;
   std::size_t pending_bytes_ = 0;
+  CatalogPtr loaded_catalog_;  // The last result of make_loaded_catalog.
   // No run waits for these beyond its majorities, until they store a run again.
   std::set<ServerId> suspected_servers_;
   bool is_timer_running_ = false;

@@ -109,9 +109,16 @@ Status check_node_delete_count(std::string_view records, const Catalog& catalog,
   return error;
 }
 
+bool is_schema_replaced(Epoch validated_version, const Catalog& catalog) {
+  return catalog.load && catalog.load->has_replaced_schema &&
+         validated_version < catalog.load->commit_epoch;
+}
+
 Status check_schema_is_current(std::string_view records, Epoch validated_version,
                                const Catalog& catalog) {
-  if (validated_version >= catalog.version || are_records_still_valid(records, catalog.schema)) {
+  if (validated_version >= catalog.version || records.empty() ||
+      (!is_schema_replaced(validated_version, catalog) &&
+       are_records_still_valid(records, catalog.schema))) {
     return {};
   }
   return Error{ErrorCode::kUnavailable,

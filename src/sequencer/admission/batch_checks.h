@@ -32,5 +32,7 @@ Status check_node_delete_count(std::string_view records, const Catalog& catalog,
 // A gateway that lags may have encoded a name that was dropped and added again with its old id.
 Status check_schema_is_current(std::string_view records, Epoch validated_version,
                                const Catalog& catalog);
+// True if a restore has given the ids of the catalog `validated_version` another meaning.
+bool is_schema_replaced(Epoch validated_version, const Catalog& catalog);
 
 }  // namespace epochgraph

@@ -267,8 +267,9 @@ std::optional<Error> BatchQueue::find_refusal(AdmittedBatch& batch,
     const Result<ReplaySums> sums = compare_replay(
         committed,
         {batch.stream, previous_position + 1, batch.records, batch.validation.alternative_hashes});
-    // The gateway may not know yet that a name was added again.
-    if (!sums) RETURN_IF_ERROR(check_event_schema(batch, 0));
+    // The gateway may not know yet that a name was added again, or of a restore.
+    if (!sums || is_schema_replaced(batch.validation.catalog_version, *state_.catalog))
+      RETURN_IF_ERROR(check_event_schema(batch, 0));
     // A restore's stream is named after its contents.
     if (!sums && !(is_uncompared_replay(sums.get_error()) && is_restore_stream(batch.stream)))
       return sums.get_error();

@@ -102,7 +102,6 @@ Status WritePreconditions::check_schema_change(const Schema& current,
 
 Status WritePreconditions::check_metadata_update(const UpdateMetadata& command,
                                                  const Catalog& catalog) const {
-  const Schema& schema = catalog.schema;
   for (const MetadataUpdate& update : command.updates) {
     if (catalog.load) RETURN_IF_ERROR(check_load_allows_update(*catalog.load, update));
   }
@@ -110,7 +109,7 @@ Status WritePreconditions::check_metadata_update(const UpdateMetadata& command,
       std::ranges::find(command.updates, kRestoreRecordKey, &MetadataUpdate::key);
   if (record_update != command.updates.end()) {
     if (!record_update->value) return check_restore_cancellation(command);
-    return check_restore_start(decode_restore_record(*record_update->value), command, schema);
+    return check_restore_start(decode_restore_record(*record_update->value), command, catalog);
   }
   const bool is_restore_step = command.condition && command.condition->key == kRestoreRecordKey;
   if (const std::optional<RestoreRecord> restore = find_incomplete_restore()) {
@@ -128,7 +127,7 @@ Status WritePreconditions::check_metadata_update(const UpdateMetadata& command,
 
 Status WritePreconditions::check_restore_start(const RestoreRecord& record,
                                                const UpdateMetadata& command,
-                                               const Schema& schema) const {
+                                               const Catalog& catalog) const {
   const std::optional<std::string> stream =
       streams_.find_stream("", [&](const std::string& name) { return name != record.stream; });
   if (stream && is_restore_stream(*stream)) {
@@ -143,8 +142,9 @@ Status WritePreconditions::check_restore_start(const RestoreRecord& record,
   }
   const auto digest = std::ranges::find(command.updates, make_restore_schema_key(record.stream),
                                         &MetadataUpdate::key);
-  if (schema != Schema() && digest != command.updates.end() &&
-      digest->value != compute_schema_digest(schema)) {
+  // From cluster version 4 on, the restore's bulk load replaces the schema.
+  if (catalog.cluster_version < kFourthClusterVersion && catalog.schema != Schema() &&
+      digest != command.updates.end() && digest->value != compute_schema_digest(catalog.schema)) {
     return make_nonempty_cluster_error(
         "it has another schema, or another order of its declarations");
   }

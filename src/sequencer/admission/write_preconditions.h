@@ -37,7 +37,7 @@ class WritePreconditions {
   std::optional<RestoreRecord> find_incomplete_restore() const;
   Status check_stream_owner(const std::string& stream, StreamKind kind) const;
   Status check_restore_start(const RestoreRecord& record, const UpdateMetadata& command,
-                             const Schema& schema) const;
+                             const Catalog& catalog) const;
   Status check_loaded_stream(const std::string& stream) const;
   Status check_restore_cancellation(const UpdateMetadata& command) const;
   Status check_source_streams(std::string_view source, std::string_view topic) const;

@@ -3,6 +3,7 @@
 
 #include "rpc/source_streams.h"
 #include "sequencer/admission/test_restore.h"
+#include "sequencer/admission/write_preconditions.h"
 
 namespace epochgraph {
 namespace {
@@ -90,8 +91,21 @@ TEST_F(WritePreconditionsTest, StepsOfAReplacedOrCancelledRestoreAreRefused) {
   EXPECT_EQ(run_command(AdvancePositions{.streams = {{"s", 5}}}), kInvalidRequest);
 }
 
-TEST_F(WritePreconditionsTest, RestoreNeedsItsSchemaAndNoSource) {
-  EXPECT_EQ(run_command(make_restore_start(backup_schema)), kInvalidRequest);
+TEST_F(WritePreconditionsTest, RestoreNeedsItsSchemaBelowVersion4) {
+  for (const ClusterVersion version : {kThirdClusterVersion, kFourthClusterVersion}) {
+    Catalog catalog = *cluster.catalog;
+    catalog.cluster_version = version;
+    const ReplicatedState state{.catalog = std::make_shared<const Catalog>(catalog)};
+    const SequencerSettings settings;
+    PendingMetadata metadata{state};
+    const BatchQueue queue{state, settings, metadata};
+    const Status status = WritePreconditions(queue, metadata)
+                              .check_metadata_update(make_restore_start(backup_schema), catalog);
+    EXPECT_EQ(static_cast<bool>(status), version == kFourthClusterVersion);
+  }
+}
+
+TEST_F(WritePreconditionsTest, RestoreNeedsAClusterWithoutSources) {
   ASSERT_EQ(run_command(make_source_put("cards", "topic")), std::nullopt);
   EXPECT_EQ(run_command(make_restore_start(initial_schema)), kInvalidRequest);
 }

@@ -8,6 +8,7 @@
 
 #include "graph/nodes/replicated_view.h"
 #include "io/thread_scheduling.h"
+#include "model/loaded_catalog.h"
 #include "model/slicer.h"
 #include "storage/recovery/checkpoint_file.h"
 
@@ -157,7 +158,7 @@ void ServerLoad::discard_runs(PartitionId partition) {
 BuildInput ServerLoad::make_build_input(PartitionId partition) const {
   const format::StoredLoad& load = *catalog_->load;
   const StoredRuns& stored = *store_.find_runs(partition);
-  const auto catalog = std::make_shared<Catalog>(*catalog_);
+  const auto catalog = std::make_shared<Catalog>(make_loaded_catalog(*catalog_));
   catalog->version = load.seal_epoch;
   MemoryGuard& guard = context_.memory_guard;
   return {

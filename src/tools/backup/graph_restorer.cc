@@ -7,10 +7,12 @@
 
 namespace epochgraph {
 
-GraphRestorer::GraphRestorer(const BulkLoadOptions& options, std::string stream)
+GraphRestorer::GraphRestorer(const BulkLoadOptions& options, std::string stream,
+                             std::string schema_json)
     : shard_(options.shard),
       retry_duration_(options.retry_duration),
       stream_(std::move(stream)),
+      schema_json_(std::move(schema_json)),
       load_(options) {
   load_.mark_urls_as_verified();
   for (std::size_t index = 0; index < options.thread_count; ++index)
@@ -26,7 +28,7 @@ std::uint64_t GraphRestorer::fetch_position() {
 }
 
 std::uint64_t GraphRestorer::load_graph(const BackupContents& contents) {
-  if (const Status status = load_.begin_load(stream_); !status) {
+  if (const Status status = load_.begin_load(stream_, schema_json_); !status) {
     if (shard_.count > 1) {
       throw_error(status.get_error().code, "{}; omit --shard-count to restore through the log",
                   status.get_error().message);

@@ -11,14 +11,15 @@ namespace epochgraph {
 class GraphRestorer {
  public:
   // The methods require that another client has had an answer from the URLs of `options`.
-  GraphRestorer(const BulkLoadOptions& options, std::string stream);
+  GraphRestorer(const BulkLoadOptions& options, std::string stream, std::string schema_json);
 
   // Whether the bulk load of the stream has begun. It may be committed.
   bool has_bulk_load();
   // The accepted seq of the stream.
   std::uint64_t fetch_position();
-  // Requires the backup's schema. Continues an earlier attempt. Returns once the upserts of all
-  // shards are accepted. Shard 0 also sends the suppressions, and returns the stream's last seq.
+  // Continues an earlier attempt. A bulk load replaces the cluster's schema; the log requires that
+  // of the backup. Returns once the upserts of all shards are accepted. Shard 0 also sends the
+  // suppressions, and returns the stream's last seq.
   std::uint64_t load_graph(const BackupContents& contents);
 
  private:
@@ -29,6 +30,7 @@ class GraphRestorer {
   const Shard shard_;
   const Duration retry_duration_;
   const std::string stream_;
+  const std::string schema_json_;
   BulkLoad load_;
   std::vector<ApiClient> clients_;  // By thread.
 };

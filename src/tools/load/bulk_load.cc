@@ -98,8 +98,9 @@ void BulkLoad::wait_for_other_load(std::string_view own_stream) {
   }
 }
 
-Status BulkLoad::begin_load(const std::string& stream) {
-  const std::string request = encode_to_string(LoadRequest{stream, shard_count_});
+Status BulkLoad::begin_load(const std::string& stream, std::optional<std::string> schema_json) {
+  const std::string request =
+      encode_to_string(LoadRequest{stream, shard_count_, {std::move(schema_json)}});
   Result<std::string> reply = send_request("PUT", "", request);
   while (!reply && reply.get_error().code == ErrorCode::kInvalidRequest &&
          is_other_load_active(fetch_status(), stream)) {

@@ -35,7 +35,8 @@ class BulkLoad {
   // nothing for the retry duration, or its build stalls for the wait timeout.
   void wait_for_other_load(std::string_view own_stream);
   // Begins or resumes the load. Returns an error only if the cluster needs the log instead.
-  Status begin_load(const std::string& stream);
+  // A restore passes the schema of its records.
+  Status begin_load(const std::string& stream, std::optional<std::string> schema_json = {});
   void abort_load();
 
   // The methods below require begin_load. These two describe the load at that time.
