@@ -11,6 +11,23 @@ constexpr std::int64_t kMaxExpressionSteps = 100'000;
 constexpr std::int64_t kMaxMigratedExpressionSteps = 16 * kMaxExpressionSteps;
 constexpr ValueLimits kValueLimits{.max_bytes = std::size_t{16} << 20};
 
+// The field names, innermost first, if `expression` is `value.FIELD... = 'TEXT'`. Otherwise empty.
+std::vector<std::string> find_discriminator_path(const Expression& expression) {
+  if (expression.kind != ExpressionKind::kBinary ||
+      expression.binary_operator != BinaryOperator::kEqual ||
+      expression.operands[1].kind != ExpressionKind::kLiteral ||
+      !expression.operands[1].literal.is_string()) {
+    return {};
+  }
+  std::vector<std::string> path;
+  const Expression* subject = &expression.operands.front();
+  for (; subject->kind == ExpressionKind::kProperty; subject = &subject->operands.front())
+    path.push_back(subject->name);
+  if (subject->kind != ExpressionKind::kVariable || subject->variable.value != kValueVariable)
+    return {};
+  return path;
+}
+
 }  // namespace
 
 MessageEvaluator::MessageEvaluator(CatalogPtr catalog, const MappingOptions& options)
@@ -37,14 +54,30 @@ MappingExpression MessageEvaluator::compile_text(std::string_view text, TypeSet 
                 expected_types.format_names(), types.format_names());
   }
   select_fields(bound.expression);
-  const bool is_optional_read = is_call_of(bound.expression, kOptionalFunction);
+  MappingExpression compiled{compile_bound_expression(bound, checks_time_units),
+                             is_call_of(bound.expression, kOptionalFunction)};
+  const std::vector<std::string> path = find_discriminator_path(bound.expression);
+  if (path.empty()) return compiled;
+  const auto existing = std::ranges::find(discriminators_, path, &Discriminator::path);
+  compiled.discriminator_index = existing - discriminators_.begin();
+  compiled.expected_text = bound.expression.operands[1].literal.get_string();
+  if (existing == discriminators_.end()) {
+    discriminators_.push_back(
+        {path,
+         compile_bound_expression({bound.query, bound.expression.operands[0]}, checks_time_units)});
+  }
+  return compiled;
+}
+
+PlanExpression MessageEvaluator::compile_bound_expression(BoundMappingExpression bound,
+                                                          bool checks_time_units) {
   add_runtime_checks(bound.expression, checks_time_units);
   QueryPlan plan{.catalog = empty_plan_.catalog, .query = std::move(bound.query)};
   PlanBuilder builder(plan, settings_);
   PlanExpression compiled = compile_expression(builder, bound.expression);
   frame_.resize(std::max(frame_.size(), plan.slots.size()));
   inline_constants(compiled, plan);
-  return {std::move(compiled), is_optional_read};
+  return compiled;
 }
 
 MessageProjection* MessageEvaluator::select_path(const Expression& expression) {
@@ -93,6 +126,7 @@ void MessageEvaluator::load_message(const SourceMessage& message) {
     throw_error(ErrorCode::kInvalidEvent, "the message has {} bytes; the limit of a mapping is {}",
                 byte_count, kValueLimits.max_bytes);
   }
+  for (Discriminator& discriminator : discriminators_) discriminator.value.reset();
   frame_[kKeyVariable] =
       message.key && key_projection_
           ? decoder_.decode_key(*message.key, options_.key_format, *key_projection_)
@@ -106,6 +140,16 @@ void MessageEvaluator::load_message(const SourceMessage& message) {
   // It gives the offset of a time of day in a named zone.
   context_.functions.epoch_time = has_timestamp ? message.timestamp : 0;
   context_.begin_slice(0);
+}
+
+Value MessageEvaluator::evaluate_expression(const MappingExpression& expression) {
+  if (expression.discriminator_index) {
+    Discriminator& discriminator = discriminators_[*expression.discriminator_index];
+    if (!discriminator.value) discriminator.value = evaluate_plan(discriminator.plan);
+    if (discriminator.value->is_string())
+      return Value::make_bool(discriminator.value->get_string() == expression.expected_text);
+  }
+  return evaluate_plan(expression.plan);
 }
 
 Value MessageEvaluator::evaluate_plan(const PlanExpression& expression) {

@@ -13,6 +13,9 @@ namespace epochgraph {
 struct MappingExpression {
   PlanExpression plan;
   bool is_optional_read = false;  // The whole expression is a call of optional().
+  // Set if the expression is `PATH = 'expected_text'`.
+  std::optional<std::size_t> discriminator_index;
+  std::string expected_text;
 };
 
 class MessageEvaluator : private SubqueryResolver {
@@ -24,9 +27,18 @@ class MessageEvaluator : private SubqueryResolver {
                                  bool checks_time_units);
   // The bytes of `message` stay valid until its last evaluation.
   void load_message(const SourceMessage& message);
-  Value evaluate_plan(const PlanExpression& expression);
+  Value evaluate_expression(const MappingExpression& expression);
 
  private:
+  // A field that selects among the entries, and is read once for each message.
+  struct Discriminator {
+    std::vector<std::string> path;
+    PlanExpression plan;
+    std::optional<Value> value;  // In the loaded message.
+  };
+
+  PlanExpression compile_bound_expression(BoundMappingExpression bound, bool checks_time_units);
+  Value evaluate_plan(const PlanExpression& expression);
   std::optional<Value> resolve_subquery(std::uint32_t) override { return std::nullopt; }
   // Returns nullptr unless `expression` is `key` or `value`, followed by any number of fields.
   MessageProjection* select_path(const Expression& expression);
@@ -34,6 +46,7 @@ class MessageEvaluator : private SubqueryResolver {
   void inline_constants(PlanExpression& expression, const QueryPlan& plan);
 
   MappingOptions options_;
+  std::vector<Discriminator> discriminators_;
   QuerySettings settings_;
   QueryPlan empty_plan_;
   ExecutionContext context_{settings_};

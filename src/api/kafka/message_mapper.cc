@@ -237,14 +237,14 @@ Result<std::unique_ptr<MessageMapper>> MessageMapper::compile_mapping(
 
 bool MessageMapper::test_condition(const std::optional<MappedExpression>& condition) {
   return !condition || prefix_errors(condition->description, [&] {
-    return convert_to_truth(evaluator_->evaluate_plan(condition->compiled.plan)) == true;
+    return convert_to_truth(evaluator_->evaluate_expression(condition->compiled)) == true;
   });
 }
 
 std::optional<Value> MessageMapper::evaluate_field(const MappedField& field) {
   if (!test_condition(field.condition)) return std::nullopt;
   return prefix_errors(field.value.description, [&] {
-    Value value = evaluator_->evaluate_plan(field.value.compiled.plan);
+    Value value = evaluator_->evaluate_expression(field.value.compiled);
     if (value.is_null() && field.property_key.empty()) throw_error(kInvalid, "the id is null");
     if (field.checks_time_unit && value.is_int()) check_time_unit(value.get_int());
     return value;

@@ -199,6 +199,24 @@ TEST_F(MessageMapperTest, ResetsTheStepLimitForEachMessage) {
   EXPECT_THAT(mapper->get_matched_entries(), testing::ElementsAre(1));
 }
 
+TEST_F(MessageMapperTest, SelectsEntriesBySeveralDiscriminators) {
+  const auto mapper = *MessageMapper::compile_mapping(
+      R"([{"when": "value.type = 'a'", "op": "noop"}, {"when": "value.type = '1'", "op": "noop"},
+          {"when": "value.card.type = 'a'", "op": "noop"}])",
+      catalog_);
+  for (const auto& [value, expected] : std::vector<std::pair<const char*, const char*>>{
+           {R"({"type": "a", "card": null})", "entries 0."},
+           {R"({"type": "1", "card": {"type": "a"}})", "entries 1,2."},
+           {R"({"type": 1})", "type error"},
+           {R"({"type": "a", "card": {}})", "value.card.type is absent"},
+           {R"({"type": null, "card": {"type": "b"}})", "entries ."}}) {
+    const Result<EventBatch> batch = mapper->map_message({{}, value}, catalog_->schema);
+    EXPECT_THAT(batch ? fmt::format("entries {}.", fmt::join(mapper->get_matched_entries(), ","))
+                      : batch.get_error().message,
+                HasSubstr(expected));
+  }
+}
+
 TEST_F(MessageMapperTest, PreviewPassesMessagesAsAProducerWould) {
   EXPECT_EQ(*preview_messages(R"({"key": 7, "value": 1.0, "timestamp": "2026-01-01T00:00:00Z"})"),
             R"({"results":[{"events":[{"op":"delete_node","label":"Card","id":"71.02026"}],)"
