@@ -42,3 +42,8 @@ The shortest kept cases are a lookup with a null key beside an absent member, an
 **Cost.** A migrated `when` skips a message that lacks its field, which 0.2.1 reported if no entry matched. The status therefore asks for a review. A renamed optional field (LOSS-19) stays undetectable; only the match counter shows it.
 
 **Tests.** `RandomPartialUpdatesFollowTheModel` compares 2,000 seeded mappings with a model of the rules. `GivesTheRecordedEventsOfTheLegacyLanguage` checks the committed record.
+
+## One read of the discriminator
+
+The benchmark's mapping has 16 conditions of the form `value.type = '...'`, each a checked read and a checked comparison. The field is now read once, and a string is compared directly;
+any other value takes the checked path, so the errors are the same. For one message with one event, three alternating runs at `-O1` on a loaded host took 3.5 to 6.0 µs of CPU time before, and 1.5 to 2.5 µs after.
