@@ -110,7 +110,8 @@ class Version3HubTuningTest : public HubTuningTest {
 TEST_F(Version3HubTuningTest, BeginsNoMerge) {
   split_and_report_no_load();
   ASSERT_EQ(get_catalog().cluster_version, kThirdClusterVersion);
-  EXPECT_EQ(get_catalog().merging_node, std::nullopt);
+  // A catalog of version 3 cannot encode merging_node, so only its version shows a merge.
+  EXPECT_EQ(get_catalog().version, get_catalog().split_nodes[0].cutover_epoch);
 }
 
 }  // namespace
