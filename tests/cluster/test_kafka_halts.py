@@ -75,6 +75,20 @@ def test_skip_passes_exactly_one_message(
     ]
 
 
+def test_mapped_backlog_halts_at_its_first_invalid_message(
+    broker: ScriptedBroker, source: Source  # noqa: F811
+) -> None:
+    """Several threads map a backlog."""
+    broker.partitions.append(make_log([*range(1500), "a", *range(1501, 2000)]))
+    source.put_definition(mapping=[upsert_node(("Person", 1), score="value")])
+    source.wait_for_state("halted", "offset 1500 of partition 0")
+    source.wait_for_offsets([1500])
+    assert source.client.fetch_rows("MATCH (p:Person) RETURN p.score") == [[1499]]
+    source.skip_message(0, 1500)
+    source.wait_for_offsets([2000])
+    assert source.client.fetch_rows("MATCH (p:Person) RETURN p.score") == [[1999]]
+
+
 def test_skip_does_not_hide_a_replaced_log(
     broker: ScriptedBroker, source: Source  # noqa: F811
 ) -> None:

@@ -55,11 +55,6 @@ CatalogPtr ReaderChannel::fetch_confirmed_catalog() {
   return std::exchange(is_catalog_confirmed_, false) ? catalog_ : nullptr;
 }
 
-bool ReaderChannel::is_stopped() const {
-  const std::lock_guard lock(mutex_);
-  return is_stopped_;
-}
-
 Epoch ReaderChannel::get_newest_epoch() const {
   const std::lock_guard lock(mutex_);
   return newest_epoch_;
@@ -77,7 +72,7 @@ void ReaderChannel::set_partition_count(std::size_t partition_count) {
 
 bool ReaderChannel::sleep_for(Duration duration) {
   std::unique_lock lock(mutex_);
-  return !condition_.wait_for(lock, duration, [&] { return is_stopped_; });
+  return !condition_.wait_for(lock, duration, [&] { return is_stopped(); });
 }
 
 }  // namespace epochgraph

@@ -91,7 +91,7 @@ class ReaderChannel {
   // Waits for a catalog with every change that was committed before this call. Returns nullptr
   // after request_stop.
   CatalogPtr fetch_confirmed_catalog();
-  bool is_stopped() const;
+  bool is_stopped() const { return is_stopped_; }
   Epoch get_newest_epoch() const;
   std::size_t get_partition_count() const;
   void set_partition_count(std::size_t partition_count);
@@ -110,7 +110,7 @@ class ReaderChannel {
   std::size_t pending_bytes_ = 0;
   std::size_t partition_count_ = 0;
   bool is_catalog_confirmed_ = false;
-  bool is_stopped_ = false;
+  std::atomic<bool> is_stopped_ = false;  // Written under mutex_.
 };
 
 }  // namespace epochgraph

@@ -1,8 +1,9 @@
 #include "api/kafka/topic_reader.h"
 
 #include "api/kafka/batch_builder.h"
-#include "api/kafka/message_converter.h"
+#include "api/kafka/converter_pool.h"
 #include "api/kafka/topic_session.h"
+#include "io/thread_scheduling.h"
 
 namespace epochgraph {
 namespace {
@@ -16,6 +17,13 @@ constexpr std::size_t kMaxChunkBytes = std::size_t{1} << 20;
 constexpr std::size_t kMaxChunkMessages = 4096;
 // Every partition of the graph applies each of them, all in one epoch.
 constexpr std::uint64_t kFullBatchNodeDeleteCount = 4096;
+constexpr std::size_t kMaxPoolThreadCount = 3;
+
+// Without a mapping, the reader's thread suffices. A halted source converts only one message.
+std::size_t count_pool_threads(const SourceState& source) {
+  if (source.definition.mapping.empty() || !source.lease.halt_cause.empty()) return 0;
+  return std::min(kMaxPoolThreadCount, count_available_cpus() / 2);
+}
 
 Error make_stop_error() { return make_error(ErrorCode::kCancelled, "the consumer has stopped"); }
 
@@ -143,10 +151,14 @@ class TopicReader {
   Status add_entries(const std::vector<TopicEntry>& entries, TopicSession& session) {
     RETURN_IF_ERROR(set_catalog(channel_.get_catalog()));
     is_catalog_confirmed_ = is_sole_partition_confirmed_ = false;
-    for (const TopicEntry& entry : entries) {
+    const CatalogPtr pool_catalog = catalog_;
+    auto converted = pool_.convert_entries(entries, pool_catalog, converter_);
+    for (std::size_t index = 0; index < entries.size(); ++index) {
+      const TopicEntry& entry = entries[index];
+      if (catalog_ != pool_catalog) converted[index].reset();
       RETURN_IF_ERROR(entry.status);
       if (entry.kind == TopicEntry::Kind::kMessage) {
-        RETURN_IF_ERROR(add_message(entry, session));
+        RETURN_IF_ERROR(add_message(entry, std::move(converted[index]), session));
       } else if (halted_message_) {
         return make_resume_request();
       } else {
@@ -165,12 +177,14 @@ class TopicReader {
       channel_.post_event(AnchorReport{entry.partition, *entry.preceding_anchor});
   }
 
-  Status add_message(const TopicEntry& entry, TopicSession& session) {
+  Status add_message(const TopicEntry& entry, std::optional<ConvertedMessage> converted,
+                     TopicSession& session) {
     // A costly mapping takes seconds for one chunk.
     const bool has_mapping = !source_.definition.mapping.empty();
     if (has_mapping && channel_.is_stopped()) return make_stop_error();
     const MessagePosition position{entry.partition, entry.anchor.offset};
-    Result<EventBatch> events = converter_.convert_message(entry.get_source_message());
+    Result<EventBatch> events = converted ? std::move(converted->events)
+                                          : converter_.convert_message(entry.get_source_message());
     // The producer may have used a schema that this gateway has not received yet.
     if (!events && !std::exchange(is_catalog_confirmed_, true)) {
       RETURN_IF_ERROR(set_catalog(channel_.fetch_confirmed_catalog()));
@@ -185,8 +199,13 @@ class TopicReader {
     if (events && !is_sole_partition_confirmed_ && converter_.has_undeclared_node_delete(*events))
       RETURN_IF_ERROR(confirm_sole_partition(session, position));
     if (halted_message_) return make_resume_request();
-    events ? builder_.add_message(entry, *events, converter_.get_matched_entries(*events))
-           : builder_.add_skipped_message(entry, events.get_error().code);
+    if (events) {
+      builder_.add_message(
+          entry, *events,
+          converted ? converted->matched_entries : converter_.get_matched_entries(*events));
+    } else {
+      builder_.add_skipped_message(entry, events.get_error().code);
+    }
     // A mapping's records can be far larger than its messages.
     if (builder_.get_record_bytes() >= std::min(kMaxChunkBytes, channel_.get_max_batch_bytes()) ||
         builder_.get_node_delete_count() >= kFullBatchNodeDeleteCount) {
@@ -232,6 +251,7 @@ class TopicReader {
   ReaderChannel& channel_;
   FetchSizer fetch_sizer_;
   MessageConverter converter_{source_.definition};
+  ConverterPool pool_{source_.definition, channel_, count_pool_threads(source_)};
   BatchBuilder builder_{cursors_};
   CatalogPtr catalog_;
   std::size_t turn_count_ = 0;
