@@ -207,7 +207,7 @@ def test_data_directories_open_whole(release: Release, stored_cluster: Cluster) 
 
 
 def test_partial_upgrade_permits_only_a_safe_rollback(release: Release) -> None:
-    """Earlier releases accept only version 1 in `identity`. 0.1.0 would misread the new WAL."""
+    """Only 0.2.1 accepts version 3 in `identity`. 0.1.0 would misread the new WAL."""
     cluster = prepare_stored_cluster(release)
     absent_id = cluster.get_nodes("storage")[-1]["id"]
     started_nodes = [node for node in cluster.get_nodes() if node["id"] != absent_id]
@@ -231,8 +231,8 @@ def test_partial_upgrade_permits_only_a_safe_rollback(release: Release) -> None:
         for node in started_nodes:
             cluster.start_node(node["id"])
         wait_until(is_ready, "readiness")
-        is_first_release = cluster.create_client().get_status()["cluster_version"] == 1
-        expected_version = "3" if is_first_release else "1"
+        cluster_version = cluster.create_client().get_status()["cluster_version"]
+        expected_version = "1" if cluster_version == 2 else "3"
         wait_until(has_expected_versions, f"directories of version {expected_version}")
     finally:
         cluster.stop_nodes()
