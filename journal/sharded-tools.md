@@ -64,7 +64,12 @@ is harmless until a column is a `sum`. Such files get the last run's number plus
 The test of 0.2.1 that restores 140 MB of ids within 128 MiB failed with the bulk load. The first guess was the runs, which
 were bounded only by the size of their entries, although an edge's 12-byte hashes can become ids of any length. Bounding the
 records was necessary, but the test still failed. The HTTP client copied each body into two alternating buffers, which grew by
-doubling, up to 20 MiB each. It now sends a body in chunks of 256 KiB.
+doubling, up to 20 MiB each. It now sends a body in chunks of 256 KiB. The test then passed, but failed in 9 of 20 repetitions:
+the ids could take half of the memory, whatever the threads needed. Their budget now excludes the threads' buffers.
+
+Each shard first recorded its files with an event after the commit. A killed shard left no record, so imports of sums were
+refused while one was missing. An import that had waited for the load hit that window in 4 of 20 repetitions. A share now names
+its record, and the commit writes them all.
 
 ## Measurements
 

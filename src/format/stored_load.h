@@ -57,6 +57,7 @@ struct StoredLoad {
   std::optional<StoredReplacementSchema> replacement;  // Until the commit.
   bool has_replaced_schema =
       false;  // The ids of all catalogs before the commit have another meaning.
+  std::vector<std::string> record_streams;  // Of the finished shares, until the commit.
 
   bool is_sealed() const { return seal_epoch != Epoch(); }
   bool is_committed() const { return commit_epoch != Epoch(); }

@@ -39,6 +39,8 @@ std::uint64_t estimate_catalog_bytes(const Catalog& catalog) {
     constexpr std::uint64_t kBytesPerShare = 64;  // A node of the map.
     byte_count += kBytesPerShare * catalog.load->finished_shares.size() +
                   estimate_vector_bytes(catalog.load->state_hashes);
+    for (const std::string& stream : catalog.load->record_streams)
+      byte_count += sizeof(std::string) + stream.size();
     if (catalog.load->replacement) byte_count += catalog.load->replacement->schema_json.size();
   }
   return byte_count;

@@ -38,6 +38,8 @@ struct BeginLoad {
 struct FinishLoadShare {
   std::uint32_t index = 0;
   format::RunTotals totals;
+  // The commit sets its position to 1, whichever loader sends it, so its name can record the input.
+  std::optional<std::string> record_stream;
 };
 // Precedes the delivery of a run with values of replicated indexes. If all announced runs exceed
 // max_replicated_index_bytes, indexes become partition-local.

@@ -40,7 +40,7 @@ Status Leader::execute_command(const ChangeLoad& command) {
     RETURN_IF_ERROR(clock_.check_load_time(make_loaded_catalog(catalog).schema));
     RETURN_IF_ERROR(check_catalog_memory(catalog));
     if (const auto* commit = std::get_if<CommitLoad>(&command.change))
-      RETURN_IF_ERROR(admit_load_positions(*catalog.load, *commit));
+      RETURN_IF_ERROR(admit_load_positions(*get_open_catalog().load, *commit));
     spdlog::info("the bulk load {} is {} at epoch {}, with {} of {} shares finished",
                  quote_text(catalog.load->stream),
                  catalog.load->is_committed() ? "committed" : "in progress", get_open_epoch(),
@@ -53,7 +53,9 @@ Status Leader::execute_command(const ChangeLoad& command) {
 
 Status Leader::admit_load_positions(const format::StoredLoad& load, const CommitLoad& commit) {
   AdvancePositions advance{.streams = {{load.stream, load.compute_totals().row_count}}};
-  for (const auto& [stream, position] : commit.positions) {
+  std::map<std::string, std::uint64_t> positions = commit.positions;
+  for (const std::string& stream : load.record_streams) positions.emplace(stream, 1);
+  for (const auto& [stream, position] : positions) {
     if (stream != load.stream) advance.streams.push_back({stream, position});
   }
   RETURN_IF_ERROR(WritePreconditions(batches_, metadata_).check_load_commit(load.stream, advance));

@@ -40,7 +40,7 @@ class LeaderLoadsTest : public testing::Test {
     cluster.run_for(1s);
   }
 
-  static constexpr FinishLoadShare kShare{0, {.run_count = 1, .row_count = 7}};
+  static inline const FinishLoadShare kShare{0, {.run_count = 1, .row_count = 7}};
   TestCluster cluster{{}, {.erasure = {.erasure_delay_ms = 240'000}}};
   Epoch begin_epoch;
 };
@@ -55,6 +55,20 @@ TEST_F(LeaderLoadsTest, CommitSetsPositionsOnceWithoutARestore) {
   EXPECT_EQ(append_event("load", 8), std::nullopt);
   EXPECT_EQ(append_event("other", 4), std::nullopt);
   EXPECT_EQ(append_event("live", 1), std::nullopt);
+}
+
+TEST_F(LeaderLoadsTest, CommitSetsTheRecordStreamsOfItsShares) {
+  ASSERT_EQ(begin_load(), std::nullopt);
+  ASSERT_EQ(change_load(FinishLoadShare{.record_stream = "cards/0"}), std::nullopt);
+  EXPECT_EQ(commit_load(), kInvalidRequest);
+  ASSERT_EQ(change_load(AbortLoad{}), std::nullopt);
+
+  ASSERT_EQ(begin_load("load", 2), std::nullopt);
+  ASSERT_EQ(change_load(FinishLoadShare{0, kShare.totals, "first"}), std::nullopt);
+  ASSERT_EQ(change_load(FinishLoadShare{1, kShare.totals, "second"}), std::nullopt);
+  ASSERT_EQ(commit_load(), std::nullopt);
+  EXPECT_EQ(append_event("first", 2), std::nullopt);
+  EXPECT_EQ(append_event("second", 2), std::nullopt);
 }
 
 TEST_F(LeaderLoadsTest, OnlyARestoreSetsThePositionsOfSources) {

@@ -56,11 +56,13 @@ Status apply_change(const FinishLoadShare& share, const LoadChangeContext& conte
     return make_error(kInvalid, "the share index is {}, but share_count is {}", share.index,
                       load.share_count);
   }
+  if (share.record_stream) RETURN_IF_ERROR(check_stream_name(*share.record_stream));
   const auto [entry, is_new] = load.finished_shares.emplace(share.index, share.totals);
   if (entry->second != share.totals) {
     return make_error(ErrorCode::kSequenceConflict, "share {} was finished with other runs",
                       share.index);
   }
+  if (is_new && share.record_stream) load.record_streams.push_back(*share.record_stream);
   if (is_new && load.finished_shares.size() == load.share_count) {
     load.seal_epoch = context.epoch;
     load.seal_timestamp_ms = context.timestamp;
@@ -109,6 +111,7 @@ Status apply_change(const CommitLoad& commit, const LoadChangeContext& context, 
   }
   load.commit_epoch = context.epoch;
   load.state_hashes = commit.state_hashes;
+  load.record_streams.clear();
   catalog = make_loaded_catalog(std::move(catalog));
   return {};
 }

@@ -80,6 +80,7 @@ Status store_run(LoadCall& call) {
 Status finish_share(LoadCall& call) {
   const Result<LoadShare> share = call.decode_body<LoadShare>();
   RETURN_IF_ERROR(share);
+  if (share->record_stream.value) RETURN_IF_ERROR(call.check_stream(*share->record_stream.value));
   call.loads.finish_share(*share, call.timeout, call.make_callback<void>());
   return {};
 }

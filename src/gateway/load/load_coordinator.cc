@@ -120,7 +120,9 @@ void LoadCoordinator::send_run(LoadRun run, std::unique_ptr<std::string> body, D
 void LoadCoordinator::finish_share(const LoadShare& share, Duration timeout,
                                    Callback<void> callback) {
   const MonotonicTime deadline = compute_deadline(timeout);
-  const FinishLoadShare change{share.index, {share.run_count, share.row_count, share.checksum_sum}};
+  const FinishLoadShare change{share.index,
+                               {share.run_count, share.row_count, share.checksum_sum},
+                               share.record_stream.value};
   find_load(share.stream, deadline,
             [this, deadline, change,
              callback = std::move(callback)](const Result<CatalogPtr>& catalog) mutable {

@@ -45,7 +45,8 @@ struct LoadShare {
   std::uint32_t index = 0;
   std::uint64_t run_count = 0;
   std::uint64_t row_count = 0;
-  std::uint64_t checksum_sum = 0;  // Of its runs, modulo 2^64.
+  std::uint64_t checksum_sum = 0;            // Of its runs, modulo 2^64.
+  TrailingField<std::string> record_stream;  // See FinishLoadShare.
 };
 
 // The body of POST /v1/load/commit.

@@ -34,7 +34,7 @@ constexpr std::string_view kVersion4Catalog =
     "80000407010203000000000000000000000000000201026e31010001016101680162017a0002000001010000"
     "000001010101010201010101014c040101660201020145010100010401620300017405000005000001000101"
     "d00f045054315300000000000103040105000000000000000600000007000304040001010173020103040506"
-    "071009010a01016a010b0c01"
+    "071009010a01016a010b0c01010172"
     "010105000000000000000600000007000000000000040102000000000000000001000000017008"
     "000101010001440900";
 
@@ -140,7 +140,8 @@ TEST(StoredFormatTest, Version4CatalogIsUnchanged) {
                   .commit_epoch = Epoch(9),
                   .state_hashes = {10},
                   .replacement = {{"j", {{11, 12}}}},
-                  .has_replaced_schema = true};
+                  .has_replaced_schema = true,
+                  .record_streams = {"r"}};
   catalog.has_suppressions = true;
   catalog.merging_node = catalog.split_nodes[0].key;
   EXPECT_EQ(absl::BytesToHexString(encode_to_string(catalog)), kVersion4Catalog);

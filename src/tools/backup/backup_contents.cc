@@ -23,6 +23,9 @@ constexpr std::size_t kMaxRunBytes = std::size_t{10} << 20;
 // A task has fewer records than bytes, and a page has at most kMaxMessageBytes.
 constexpr int kTaskPositionShift = 32;
 
+// A stack, the pages of a task, a run and its request. The allocator keeps freed ones for a while.
+constexpr std::size_t kBytesPerThread = 6 * kMaxRunBytes;
+
 bool is_suppression_entry(const Record& record) {
   return !record.is_edge_operation() && record.operation != Operation::kUpsertNode;
 }
@@ -59,7 +62,8 @@ BackupContents::BackupContents(std::string directory, const BackupManifest& mani
       manifest_(manifest),
       thread_count_(thread_count),
       shard_(shard),
-      schema_(get_or_throw(parse_schema_json(manifest.schema_json))) {
+      schema_(get_or_throw(parse_schema_json(manifest.schema_json))),
+      id_memory_(thread_count * kBytesPerThread) {
   for (const auto& [name, definition_json] : manifest_.sources) {
     get_or_throw(make_restored_source_updates(name, definition_json));
   }

@@ -11,13 +11,14 @@
 namespace epochgraph {
 namespace {
 
-std::size_t compute_heap_budget() {
+std::size_t compute_heap_budget(std::size_t reserved_bytes) {
   std::uint64_t available_bytes = std::numeric_limits<std::size_t>::max();
   const MemoryUsage usage = LinuxMemoryMonitor().read_usage();
   for (const MemoryLimit& limit : usage.limits) {
     available_bytes = std::min(available_bytes, limit.available_bytes);
   }
-  return available_bytes / 2;
+  // A small input needs neither the reserve nor a file.
+  return (available_bytes - std::min(reserved_bytes, available_bytes / 4 * 3)) / 2;
 }
 
 // Unlike /tmp, /var/tmp is rarely held in memory.
@@ -43,8 +44,8 @@ Result<void*> map_temporary_file(const std::string& directory, std::size_t byte_
 
 }  // namespace
 
-SpillingMemoryResource::SpillingMemoryResource()
-    : SpillingMemoryResource(compute_heap_budget(), get_temporary_directory()) {}
+SpillingMemoryResource::SpillingMemoryResource(std::size_t reserved_bytes)
+    : SpillingMemoryResource(compute_heap_budget(reserved_bytes), get_temporary_directory()) {}
 
 SpillingMemoryResource::SpillingMemoryResource(std::size_t max_heap_bytes, std::string directory)
     : max_heap_bytes_(max_heap_bytes), directory_(std::move(directory)) {}

@@ -12,8 +12,9 @@ namespace epochgraph {
 
 class SpillingMemoryResource final : public std::pmr::memory_resource {
  public:
-  // The budget is half of the available memory. The files are in $TMPDIR, or else in /var/tmp.
-  SpillingMemoryResource();
+  // The budget is half of the memory that is available beside `reserved_bytes`, which the caller
+  // may need later. The files are in $TMPDIR, or else in /var/tmp.
+  explicit SpillingMemoryResource(std::size_t reserved_bytes = 0);
   SpillingMemoryResource(std::size_t max_heap_bytes, std::string directory);
 
  private:

@@ -37,6 +37,7 @@ bool BulkImport::begin_import(bool is_online) {
     }
     if (load_.is_committed())
       ImportStreams(fetch_accepted_seqs(client_, retry_duration_)).refuse_writes_after_shards();
+    load_.set_record_stream(identity_.format_shard_record(shard_.index));
     return true;
   }
   if (is_online || files_.get_row_count() < kMinBulkRowCount) {
@@ -83,14 +84,7 @@ Epoch BulkImport::load_rows() {
     send_runs();
     load_.finish_shard();
   }
-  const Epoch epoch = load_.commit_load();
-  if (is_sharded_) {
-    get_or_throw(client_.send_with_retries(
-        {"POST", fmt::format("/v1/streams/{}/events", identity_.format_shard_record(shard_.index)),
-         R"({"seq":1,"op":"noop"})"},
-        retry_duration_));
-  }
-  return epoch;
+  return load_.commit_load();
 }
 
 }  // namespace epochgraph

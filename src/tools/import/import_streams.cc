@@ -41,13 +41,11 @@ bool is_record_stream(const std::string& name) {
          name.starts_with("import-rows-period-v1-");
 }
 
-// Returns 0 if `name` is not the stream of a sharded load.
-std::uint32_t parse_shard_count(std::string_view name) {
-  if (!name.starts_with(kStreamPrefix)) return 0;
-  std::uint32_t count = 0;
-  const char* end = std::from_chars(name.begin() + kStreamPrefix.size(), name.end(), count).ptr;
-  const std::string_view suffix(end, name.end());
-  return suffix.substr(0, suffix.find("-c")) == kShardedLoadInfix ? count : 0;
+bool is_sharded_load_stream(std::string_view name) {
+  const std::size_t count_end = name.find_first_not_of("0123456789", kStreamPrefix.size());
+  if (!name.starts_with(kStreamPrefix) || count_end == std::string_view::npos) return false;
+  name.remove_prefix(count_end);
+  return name.substr(0, name.find("-c")) == kShardedLoadInfix;
 }
 
 bool is_import_of_earlier_release(const std::string& name) {
@@ -81,7 +79,7 @@ bool is_shard_record(const std::string& name) {
 }
 
 bool is_import_stream(const std::string& name) {
-  return find_import_suffix(name) || is_record_stream(name) || parse_shard_count(name) > 0;
+  return find_import_suffix(name) || is_record_stream(name) || is_sharded_load_stream(name);
 }
 
 AcceptedSeqs fetch_accepted_seqs(ApiClient& client, Duration retry_duration) {
@@ -129,7 +127,7 @@ void ImportStreams::refuse_earlier_releases() const {
 
 void ImportStreams::refuse_writes_after_shards() const {
   for (const auto& [name, accepted_seq] : accepted_seqs_) {
-    if (parse_shard_count(name) > 0 || is_shard_record(name)) continue;
+    if (is_sharded_load_stream(name) || is_shard_record(name)) continue;
     throw_error(ErrorCode::kInvalidRequest,
                 "the sharded import is complete, and the stream {} has written since, so "
                 "--shard-count loads nothing; omit it to import through the log",
@@ -153,13 +151,8 @@ std::vector<ImportStreams::Run> ImportStreams::list_runs(const ImportIdentity& i
 }
 
 std::optional<std::string> ImportStreams::find_unidentified_import() const {
-  const auto record_count = std::ranges::count_if(
-      accepted_seqs_, [](const auto& entry) { return is_shard_record(entry.first); });
   for (const auto& [name, accepted_seq] : accepted_seqs_) {
-    if (is_import_of_earlier_release(name) || name.starts_with(kRecoveredStreamPrefix) ||
-        parse_shard_count(name) > record_count) {
-      return name;
-    }
+    if (is_import_of_earlier_release(name) || name.starts_with(kRecoveredStreamPrefix)) return name;
   }
   return std::nullopt;
 }

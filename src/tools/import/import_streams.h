@@ -4,8 +4,8 @@
 // from run to run, and is at most 1 plus the number of events that all other streams had at its
 // start. C is the schema's destructive_change_count, unless that is 0. Releases up to 0.2.1 wrote
 // other suffixes.
-// Shards load as one stream, import-COUNT-shards-run1[-cC]. After its commit, shard I records its
-// files as a complete run, with one noop in import-FINGERPRINT-run1-v2[-cC]-shardI.
+// Shards load as one stream, import-COUNT-shards-run1[-cC]. Its commit records the files of
+// shard I as a complete run: import-FINGERPRINT-run1-v2[-cC]-shardI gets the position 1.
 #pragma once
 
 #include <cstdint>

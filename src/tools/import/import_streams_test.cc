@@ -32,8 +32,7 @@ std::string choose_stream(const AcceptedSeqs& seqs, const ImportIdentity& identi
 }
 
 TEST(ImportStreamsTest, SumNeedsARunWhileAnImportIsUnidentified) {
-  for (const char* name :
-       {"import-0123456789abcdef-run1-AA", "recovered-epoch-7", "import-2-shards-run1"}) {
+  for (const char* name : {"import-0123456789abcdef-run1-AA", "recovered-epoch-7"}) {
     const AcceptedSeqs seqs{{name, 1}, {kPlainImport.format_shard_record(0), 1}};
     EXPECT_THAT(choose_stream(seqs, kSummedImport), testing::HasSubstr("pass --run 1"));
     EXPECT_EQ(choose_stream(seqs, kSummedImport, 1), "import-fedcba9876543210-run1-v2");

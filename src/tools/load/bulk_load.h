@@ -51,6 +51,8 @@ class BulkLoad {
   // `first_position`, which no other row of the load has. Rows combine in position order.
   void send_run(std::size_t thread_index, std::uint64_t first_position, std::uint64_t row_count,
                 std::string_view records);
+  // Before finish_shard. See FinishLoadShare::record_stream.
+  void set_record_stream(std::string stream) { share_.record_stream.value = std::move(stream); }
   // Requires send_run for every run of the shard, also for those of an earlier attempt.
   void finish_shard();
   // Waits for the other shards and the build, unless they stall for the wait timeout. Returns the
