@@ -122,6 +122,11 @@ void FaultInjector::schedule_restart(ServerId id) {
   });
 }
 
+void FaultInjector::set_disk_latency(Duration latency) {
+  for (const ServerDescriptor& server : cluster_.get_topology().servers)
+    simulator_.get_server(server.id).conditions.max_disk_latency = latency;
+}
+
 bool FaultInjector::begin_network_partition() {
   if (is_network_partitioned_) return false;
   is_network_partitioned_ = true;
@@ -207,13 +212,8 @@ bool FaultInjector::cut_all_power() {
 
 // Slow disks widen the interval in which a write is pending, which a power loss must fall into.
 bool FaultInjector::cut_all_power_with_slow_disks() {
-  const auto set_disk_latency = [this](Duration latency) {
-    for (const ServerDescriptor& server : cluster_.get_topology().servers) {
-      simulator_.get_server(server.id).conditions.max_disk_latency = latency;
-    }
-  };
   set_disk_latency(random_.draw_duration(20ms, 200ms));
-  schedule_repair([=, this] {
+  schedule_repair([this] {
     set_disk_latency(MachineConditions().max_disk_latency);
     if (is_active_) cut_all_power();
   });
@@ -236,7 +236,11 @@ bool FaultInjector::restart_without_partition() {
 
 // A write that an acknowledgement has not waited for is durable a few milliseconds later.
 bool FaultInjector::restart_after_acknowledgement() {
-  workload_.run_after_acknowledgement([this] {
+  const auto restore_disks = [this] { set_disk_latency(MachineConditions().max_disk_latency); };
+  set_disk_latency(30ms);
+  schedule_repair(restore_disks);
+  workload_.run_after_acknowledgement([=, this] {
+    restore_disks();
     if (is_active_) restart_without_partition();
   });
   return true;

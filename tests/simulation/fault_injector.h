@@ -42,6 +42,7 @@ class FaultInjector {
   Duration draw_fault_duration();
   void schedule_repair(std::function<void()> repair);
   void schedule_restart(ServerId id);
+  void set_disk_latency(Duration latency);
   bool begin_network_partition();
   void wait_for_disk_recovery(ServerId id);
   // Stops `id`, lets `damage` change an image of its disk, and restarts it from that image.

@@ -119,8 +119,8 @@ void History::check_query_reply(const SentQuery& sent, const Result<QueryRespons
   if (!reply) return check_error(sent, reply.get_error(), now);
   const SnapshotLabel& label = reply->label;
   EpochContents contents{label.epoch_time, std::vector<std::uint64_t>(streams_.size())};
-  contents.schema_version_count =
-      std::max(label.catalog->schema.labels.size(), kFirstLabelCount) - kFirstLabelCount + 1;
+  if (const std::size_t label_count = label.catalog->schema.labels.size(); label_count > 0)
+    contents.schema_version_count = label_count - kFirstLabelCount + 1;
   for (const StreamSeq& position : label.positions) {
     const std::size_t stream = std::stoul(position.stream.substr(1));
     contents.positions[stream] = position.seq;
@@ -165,7 +165,8 @@ void History::check_error(const SentQuery& sent, const Error& error, Duration no
 
 void History::check_epoch_order(Epoch epoch, const EpochContents& contents) {
   const auto [entry, is_new] = epochs_.try_emplace(epoch, contents);
-  if (is_new) reported_epochs_.push_back(epoch);
+  // Most probe queries are invalid at an epoch before the first schema.
+  if (is_new && contents.schema_version_count > 0) reported_epochs_.push_back(epoch);
   const auto is_ordered = [](const EpochContents& earlier, const EpochContents& later) {
     return earlier.time < later.time &&
            earlier.schema_version_count <= later.schema_version_count &&

@@ -304,6 +304,8 @@ std::span<const ProbeQuery> get_probe_queries() {
       {"UNWIND $numbers AS n MATCH (a:Account {id: n})-[r:USED]->() RETURN a.id, size(a.note), "
        "toInteger(right(a.note, 6)), size(r.note), toInteger(right(r.note, 6))",
        append_notes},
+      // Its reply has an epoch even while a partition is down.
+      {"RETURN 1", [](const ReferenceGraph&, TimestampMs, TextRows& rows) { rows = {{"1"}}; }},
       // These three are valid in every SchemaVersion.
       {"UNWIND $numbers AS n MATCH (a:Account {id: n})-[r]->(b:Account) "
        "WHERE type(r) STARTS WITH 'L' RETURN a.id, b.id, r.id",
