@@ -8,6 +8,7 @@ import multiprocessing
 import os
 from typing import Optional
 
+from history.bulk_loads import check_bulk_loads, check_restored_rows
 from history.growth import DELETE_STREAM, is_throttled_for
 from history.index import (
     RESTART_FAULTS,
@@ -248,7 +249,9 @@ def check_errors(history: History, report: Report) -> None:
     epoch_times = PrefixMaximum(
         (read["reply"]["epoch"], parse_time_ms(read["reply"])) for read in history.reads
     )
-    for record in history.select("read", "ingest", "position", "schema", "schema_read"):
+    for record in history.select(
+        "read", "ingest", "position", "schema", "schema_read", "load_read"
+    ):
         for error in list_errors(record):
             # The later statements of a Bolt transaction read the epoch of its first one.
             pinned_epochs = record.get("statement_epochs") or [None]
@@ -304,6 +307,8 @@ def check_history(records: list[dict], slack_ms: Optional[float] = None) -> Repo
         check(history, report)
     check_rows_in_parallel(history, report)
     check_schema_changes(history, report)
+    check_bulk_loads(history, report)
+    check_restored_rows(history, report)
     check_tokens(history, report)
     check_quarantine(history, report)
     check_resource_limits(history, report)

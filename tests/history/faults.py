@@ -75,6 +75,10 @@ class FaultInjector:
             for domain in sorted({self.failure_domains[node_id] for node_id in self.nodes})
         ]
 
+    def get_gateway_urls(self) -> str:
+        scheme = "https" if self.cluster.ca_path else "http"
+        return ",".join(f"{scheme}://{node['http']}" for node in self.cluster.get_nodes("gateway"))
+
     def list_ids(self, role: str) -> list[str]:
         return [name for name, node in self.nodes.items() if role in node["roles"]]
 

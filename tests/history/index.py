@@ -76,6 +76,7 @@ class History:
             if "positions" in read["reply"]
         }
         self.outages = [item for item in self.select("fault") if item["fault"] in OUTAGE_FAULTS]
+        self.imported_rows = [row for item in self.select("import") for row in item["rows"]]
         self.memberships = self.select("membership")
         self.logs, self.request_ends = defaultdict(list), defaultdict(set)
         sent, accepted, acknowledged = defaultdict(list), defaultdict(list), defaultdict(list)

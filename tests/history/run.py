@@ -15,7 +15,7 @@ from pathlib import Path
 from harness.client import Client, wait_until
 from harness.cluster import REPOSITORY
 from harness.kafka_mock import MockKafka
-from history import recreation, workload
+from history import bulk_loads, recreation, workload
 from history.checker import check_history
 from history.clients import build_read
 from history.clocks import NodeClocks
@@ -23,6 +23,7 @@ from history.credentials import SecurableCluster
 from history.disks import DISK_TYPES, Ext4Disk
 from history.faults import FaultInjector
 from history.generated_cluster import GeneratedCluster
+from history.index import History
 from history.recorder import Connection, Recorder, load_history
 from history.scenarios import SCENARIOS, ScenarioRunner
 from peers.kafka.brokers import KafkaCluster
@@ -64,6 +65,7 @@ def parse_arguments() -> argparse.Namespace:
     parser.add_argument("--separate-clocks", action="store_true", help="for wrong_clocks")
     parser.add_argument("--tls", action="store_true", help="on every link, with tokens")
     parser.add_argument("--real-kafka", action="store_true", help="Apache Kafka, not the mock")
+    parser.add_argument("--bulk-loads", action="store_true", help="import, back up and restore")
     parser.add_argument("--readers", type=int, default=4)
     parser.add_argument("--bulk-request-size", type=int, default=500)
     parser.add_argument("--client-delay-ms", type=float, default=10)
@@ -76,6 +78,8 @@ def parse_arguments() -> argparse.Namespace:
         arguments.colocate_gateways = arguments.tls = True
     if arguments.recreate and arguments.tls:
         parser.error("--recreate interrupts the restore with a proxy, which does not support TLS")
+    if arguments.recreate and arguments.bulk_loads:
+        parser.error("--bulk-loads needs an empty cluster, which --recreate does not leave")
     if unknown_names := set(arguments.scenarios.split(",")) - set(SCENARIOS):
         parser.error(f"--scenarios has unknown names: {sorted(unknown_names)}")
     return arguments
@@ -174,17 +178,19 @@ def start_cluster(
     source: dict,
     is_isolated: bool,
     stack: contextlib.ExitStack,
+    is_restored: bool = False,
 ) -> FaultInjector:
     settings = {**SETTINGS, **dict(item.split("=", 1) for item in arguments.set)}
     shape = {"sequencers": arguments.sequencers, "storage_nodes": arguments.storage_nodes}
     if arguments.colocate_gateways:
         shape["colocate_gateways"] = True
-    directory = recorder.directory.parent
+    directory = recorder.directory.parent / ("restored" if is_restored else "")
+    partition_count = 4 if is_restored else 6
     if arguments.generated_layout:
-        cluster = GeneratedCluster(directory / "cluster", settings, partitions=6)
+        cluster = GeneratedCluster(directory / "cluster", settings, partitions=partition_count)
     else:
         cluster = SecurableCluster(
-            directory / "cluster", settings, partitions=6, gateways=3, **shape
+            directory / "cluster", settings, partitions=partition_count, gateways=3, **shape
         )
     stack.enter_context(cluster)
     if arguments.recreate:
@@ -237,7 +243,6 @@ def record_history(arguments: argparse.Namespace, directory: Path, is_isolated: 
             recreation.begin_restore(injector)
         else:
             cluster.create_client().put_schema(workload.BASE_SCHEMA)
-            put_source()
         config = {
             "seed": arguments.seed,
             "ca_path": cluster.ca_path and str(cluster.ca_path),
@@ -248,6 +253,11 @@ def record_history(arguments: argparse.Namespace, directory: Path, is_isolated: 
         recorder.write_record({"kind": "config", "start": 0, **config})
         scenarios = select_scenarios(arguments, injector)
         runner = ScenarioRunner(injector, kafka, arguments.seed, config, scenarios)
+        backup_directory = directory.parent / "bulk-backup"
+        if arguments.bulk_loads:
+            bulk_loads.record_import(injector, runner.run_load_faults, arguments.seed)
+        if not arguments.recreate:
+            put_source()
         with run_clients(arguments, recorder, kafka):
             if arguments.recreate:
                 recreation.finish_restore(injector)
@@ -259,8 +269,24 @@ def record_history(arguments: argparse.Namespace, directory: Path, is_isolated: 
                 record_healthy_interval(injector)
                 if count >= len(scenarios) and time.monotonic() > deadline:
                     break
+            if arguments.bulk_loads:
+                bulk_loads.record_backup(injector, backup_directory)
+                record_healthy_interval(injector)
         record_final_reads(recorder, cluster.get_nodes("gateway"), arguments.seed)
         record_quarantine(recorder, cluster.create_client())
+        if arguments.bulk_loads:
+            cluster.stop_nodes()
+            injector = start_cluster(
+                arguments, recorder, source, is_isolated, stack, is_restored=True
+            )
+            cluster = injector.cluster
+            config["ca_path"] = cluster.ca_path and str(cluster.ca_path)
+            runner = ScenarioRunner(injector, kafka, arguments.seed + 1, config, scenarios)
+            history = History(load_history(directory))
+            commands = bulk_loads.SHARD_COUNT * [["restore", "--from", backup_directory]]
+            bulk_loads.record_load(injector, commands, runner.run_load_faults, arguments.seed)
+            put_source()
+            bulk_loads.resume_producers(injector, history)
 
 
 def enter_private_namespaces() -> bool:

@@ -115,15 +115,19 @@ class ScenarioRunner:
     def run_healthy(self) -> None:
         self.injector.hold_state("none", [], 20)
 
-    def run_overlap(self) -> None:
-        """At most one sequencer and two storage nodes lose data."""
-        loss_budget, faults = {"sequencer": 1, "storage": 2, "gateway": 2}, {}
+    def run_overlap(self, max_storage_losses: int = 2) -> None:
+        """At most one sequencer and `max_storage_losses` storage nodes lose data."""
+        loss_budget, faults = {"sequencer": 1, "storage": max_storage_losses, "gateway": 2}, {}
         for node_id in self.choose_nodes(5):
             role = max(self.injector.nodes[node_id]["roles"])  # "storage" for a colocated gateway.
             names = self.list_transient_faults() + (loss_budget[role] > 0) * self.loss_faults
             faults[node_id] = self.generator.choice(names)
             loss_budget[role] -= faults[node_id] in self.loss_faults
         self.inject_faults(faults)
+
+    def run_load_faults(self) -> None:
+        """A bulk load's runs are on a majority of replicas, so it tolerates one lost disk."""
+        self.run_overlap(max_storage_losses=1)
 
     def run_host_faults(self) -> None:
         """Faults hit all nodes of a host. Then one host loses its disk while another is down."""

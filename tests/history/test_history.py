@@ -216,13 +216,16 @@ FALSIFICATIONS = [
 
 
 # One test, because parallel workers would each repeat the run of a shared fixture.
-def test_history_passes_and_falsified_histories_fail(tmp_path):
-    options = ["--skip-timing", "--storage-nodes", "4", *LIGHT_LOAD]
-    run_history(tmp_path, "paused_partition,minority,overlap,restart_all", options)
-
-    text = json.dumps(load_history(tmp_path / "history"))
-    for falsify_history, run_check, promise in FALSIFICATIONS:
+def assert_falsifications_fail(output_directory: Path, falsifications: list) -> None:
+    text = json.dumps(load_history(output_directory / "history"))
+    for falsify_history, run_check, promise in falsifications:
         history, report = History(json.loads(text)), Report()
         falsify_history(history)
         run_check(History(history.records), report)
         assert promise in report.violations, falsify_history.__name__
+
+
+def test_history_passes_and_falsified_histories_fail(tmp_path):
+    options = ["--skip-timing", "--storage-nodes", "4", *LIGHT_LOAD]
+    run_history(tmp_path, "paused_partition,minority,overlap,restart_all", options)
+    assert_falsifications_fail(tmp_path, FALSIFICATIONS)
