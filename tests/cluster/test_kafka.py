@@ -247,26 +247,6 @@ def test_schema_change_races_message(kafka, start_source_cluster):
         assert source.wait_for_offsets([index + 1])["quarantined_count"] == 0
 
 
-def test_message_sets_a_property_that_was_dropped_and_added_again(
-    kafka: MockKafka, start_source_cluster
-) -> None:
-    """The consumer resumes with both schema changes and the message unread."""
-    cluster, source = start_source_cluster(settings={"source_failover_timeout_ms": 60_000})
-    source.put_definition()
-    consumer_id = source.wait_for_state("running")["node"]
-    other_client = cluster.create_client(1)
-    for rank in range(5):
-        cluster.signal_nodes([consumer_id], signal.SIGSTOP)
-        for properties in ({}, {"rank": "int"}):
-            nodes = {**SCHEMA["nodes"], "Store": {"id": "int", "props": properties}}
-            path = "/v1/schema?allow_data_loss=true"
-            other_client.send_request("PUT", path, {**SCHEMA, "nodes": nodes}).get_success_body()
-        kafka.produce_messages("orders", 0, [upsert_node(("Store", 1), rank=rank)])
-        cluster.signal_nodes([consumer_id], signal.SIGCONT)
-        source.wait_for_offsets([rank + 1])
-        assert source.client.fetch_rows("MATCH (s:Store) RETURN s.rank") == [[rank]]
-
-
 def test_stopping_gateway_hands_over_its_source(kafka, start_source_cluster):
     """No failover timeout elapses, and no shutdown delay covers the handover."""
     settings = {"source_failover_timeout_ms": 3_600_000, "shutdown_timeout_ms": 3_600_000}

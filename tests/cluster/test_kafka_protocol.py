@@ -2,6 +2,7 @@
 
 import contextlib
 import time
+from pathlib import Path
 
 import pytest
 
@@ -101,3 +102,36 @@ def test_cut_off_consumer_is_replaced_and_fenced(tmp_path):
         )
         time.sleep(1)
         assert fetch_person_ids(old_source.client) == [1]
+
+
+@pytest.mark.skipif(not can_create_namespaces(), reason="network namespaces need root")
+def test_batch_of_a_dropped_property_is_encoded_again(tmp_path: Path) -> None:
+    """The consumer encodes the message before it learns that "rank" was dropped and added again."""
+
+    def put_properties(properties: dict) -> None:
+        schema = {"nodes": {"Store": {"id": "int", "props": properties}}}
+        client.send_request("PUT", "/v1/schema?allow_data_loss=true", schema).get_success_body()
+
+    with contextlib.ExitStack() as stack:
+        cluster = NamespaceCluster(
+            tmp_path, stack, settings={"source_failover_timeout_ms": 3_600_000}
+        )
+        broker = stack.enter_context(ScriptedBroker("orders", host=f"{SUBNET}.254"))
+        broker.partitions.append(PartitionLog())
+        client = cluster.create_client(1)
+        source = Source(cluster.create_client(0), "orders", broker.brokers)
+        put_properties({"rank": "string"})
+        source.put_definition()
+        rank = "x" * 20_000
+        with cluster.disconnect_nodes([source.wait_for_state("running")["node"]]):
+            put_properties({})
+            put_properties({"rank": "string"})
+            with broker.lock:
+                broker.partitions[0].append_message(upsert_node(("Store", 1), rank=rank))
+            wait_until(
+                lambda: sum(source.client.fetch_metric("ingest_pending_bytes", scope="local"))
+                > len(rank),
+                "pending batch",
+            )
+        source.wait_for_offsets([1])
+        assert source.client.fetch_rows("MATCH (s:Store) RETURN size(s.rank)") == [[len(rank)]]

@@ -48,7 +48,7 @@ def enter_namespace(name: str) -> Iterator[None]:
 class NamespaceCluster:
     """Clients run in the namespace of the bridge, and reach every node whatever is cut off."""
 
-    def __init__(self, directory: Path, stack: contextlib.ExitStack):
+    def __init__(self, directory: Path, stack: contextlib.ExitStack, settings: dict | None = None):
         """`stack` stops the nodes and removes the namespaces."""
         self.directory = directory
         self.stack = stack
@@ -57,6 +57,9 @@ class NamespaceCluster:
         hosts = [f"{SUBNET}.{index}" for index in range(1, len(ROLES) + 1)]
         self.create_network(hosts)
         self.nodes = self.generate_config(hosts)
+        for name, value in (settings or {}).items():
+            text = self.config_path.read_text()
+            self.config_path.write_text(text.replace("[settings]", f"[settings]\n{name} = {value}"))
         stack.callback(assert_no_crash_in_logs, self.directory)
         for node in self.nodes:
             self.start_node(node)
