@@ -22,3 +22,9 @@ The search for planted defects runs only in the release build, since it tests th
 
 Running cluster tests beside low-priority builds would save more, but they measure staleness, and priorities cover neither disks
 nor memory bandwidth. Unity builds were not tried, because many files define the same names in anonymous namespaces.
+
+## Fewer chances to fail
+
+Every cluster test ran three times. The tests of memory, of the browser, of the packages and of the benchmark runner took about 40% of the stage's 2,523 s of
+test time, and their results depend on time or on the allocator. They now run only in the release build. Retrying failed tests was rejected: CRASH-79 and SEC-13
+were real faults that first showed as flaky tests. A failed test stage no longer ends the run, so one run shows all failures.

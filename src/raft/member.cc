@@ -140,7 +140,12 @@ std::optional<DiskWrite> Member::take_write() {
   DiskWrite write{.snapshot = std::exchange(unwritten_snapshot_, std::nullopt),
                   .first_index = written_index_ + 1,
                   .has_lost_log = has_lost_log()};
-  if (has_snapshot_part) write.incomplete_snapshot = take_snapshot_part();
+  if (has_snapshot_part) {
+    const SnapshotPart& part = write.incomplete_snapshot.emplace(take_snapshot_part());
+    if (const auto sender = std::exchange(follower_.waiting_snapshot_sender, std::nullopt)) {
+      send_message(*sender, SnapshotReply{get_header(), part.prefix.index, part.get_end_offset()});
+    }
+  }
   is_hard_state_in_write_ = std::exchange(is_hard_state_dirty_, false);
   if (is_hard_state_in_write_) write.hard_state = hard_state_;
   while (written_index_ < log_.get_last_index()) {

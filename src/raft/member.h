@@ -166,6 +166,8 @@ class Member {
     ServerId reply_receiver;
     // The received bytes that the driver has not taken are `snapshot_bytes`, at `snapshot.offset`.
     SnapshotPart snapshot;
+    std::optional<ServerId>
+        waiting_snapshot_sender;  // Gets its reply once `snapshot_bytes` is taken.
     std::string snapshot_bytes;
     bool has_leader_resigned = false;
   };

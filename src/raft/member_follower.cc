@@ -104,7 +104,13 @@ void Member::process_message(ServerId sender, const SnapshotChunk& chunk) {
     // The leader repeats a chunk that a slow disk has no room for.
     if (chunk.offset == snapshot.offset + bytes.size() &&
         bytes.size() < options_.max_in_flight_bytes) {
+      const bool is_disk_behind = bytes.size() >= options_.max_message_bytes;
       bytes.append(chunk.bytes.get_view());
+      // Delaying the reply keeps the buffer small without a timeout on the leader.
+      if (is_disk_behind && snapshot.offset + bytes.size() < chunk.total_bytes) {
+        follower_.waiting_snapshot_sender = sender;
+        return;
+      }
     }
     if (const std::uint64_t received_bytes = snapshot.offset + bytes.size();
         received_bytes < chunk.total_bytes) {

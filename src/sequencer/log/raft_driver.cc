@@ -208,7 +208,12 @@ void RaftDriver::decode_snapshot(
     absl::AnyInvocable<void(raft::LogIndex, ReplicatedState)> on_decoded) {
   const raft::LogIndex index = member_.get_log().get_base().index;
   run_disk_task(
-      WorkerQueue::kBulk, is_decoding_, [this, index] { return store_->decode_snapshot(index); },
+      WorkerQueue::kBulk, is_decoding_,
+      [this, index] {
+        // Frees the pages of the received parts, which this thread's arena cannot reuse.
+        context_.memory.read_usage();
+        return store_->decode_snapshot(index);
+      },
       [index, on_decoded = std::move(on_decoded)](Result<ReplicatedState>& state) mutable {
         on_decoded(index, *std::move(state));
       });

@@ -56,6 +56,26 @@ TEST_F(SnapshotTransferTest, ReceiverWritesPartsBeforeTheLastArrives) {
   expect_complete_state();
 }
 
+TEST_F(SnapshotTransferTest, StalledDiskPausesTheSender) {
+  std::optional<bool> is_last_chunk_sent;
+  cluster.simulator.network.message_filter = [&](ServerId, ServerId, MessageType type,
+                                                 std::string_view payload) {
+    if (type == raft::SnapshotChunk::kType) {
+      const auto chunk = decode_from_string<raft::SnapshotChunk>(payload);
+      is_last_chunk_sent = chunk->offset + chunk->bytes.get_size() == chunk->total_bytes;
+    }
+    return true;
+  };
+  ASSERT_TRUE(cluster.start_sequencer(follower));
+  get_disk().set_capacity(kMiB / 2);
+  ASSERT_TRUE(cluster.run_until([&] { return is_last_chunk_sent.has_value(); }));
+  cluster.run_for(100ms);
+  EXPECT_EQ(is_last_chunk_sent, false);
+  cluster.simulator.network.message_filter = nullptr;
+  get_disk().set_capacity(std::nullopt);
+  expect_complete_state();
+}
+
 TEST_F(SnapshotTransferTest, TransferContinuesAfterAFullDisk) {
   ASSERT_TRUE(cluster.start_sequencer(follower));
   for (std::uint64_t capacity = kMiB / 2; capacity < 6 * kMiB; capacity += kMiB / 2) {
