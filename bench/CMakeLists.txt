@@ -1,3 +1,8 @@
+# No test runs the benchmarks under a sanitizer.
+if(EPOCHGRAPH_SANITIZERS)
+  return()
+endif()
+
 add_subdirectory(driver)
 add_subdirectory(faults)
 add_subdirectory(payments)

@@ -91,6 +91,48 @@ figures are those of the commits that they describe; [docs/](../docs) has the cu
 | [The work that was set aside after 0.2.0](unreleased-work.md) | Where it is, and the bugs that it named |
 | [What the fixes of 0.2.1 cost](cost-of-the-fixes.md) | The checkout workload on 0.2.0 and 0.2.1 |
 
+## After 0.2.1
+
+- [The driver and the oracle at full size and at high event rates](benchmark-driver-limits.md)
+- [Building a partition from runs](bulk-builder.md)
+- [Bulk loads under the rules of 0.2.1](bulk-load-invariants.md)
+- [The bulk load protocol](bulk-load.md)
+- [Upserts with if_exists](conditional-upserts.md)
+- [The console: one request's result under another's text, and one id read as another](console-attribution.md)
+- [CSV: rules in place of guesses about quotes, headers and columns](csv-rules.md)
+- [Distinct neighbours of a hub](distinct-neighbors.md)
+- [An edge's id comes from its row](edge-ids-from-rows.md)
+- [The empty string is no new id](empty-ids.md)
+- [From acceptance to a readable epoch](epoch-latency.md)
+- [400 million nodes and 12 billion edges](full-size.md)
+- [Hub merging](hub-merging.md)
+- [Mapping a source's messages on several threads](kafka-converter-pool.md)
+- [A Kafka source halts instead of guessing](kafka-halts.md)
+- [Node deletes in a topic with several partitions](kafka-node-deletes.md)
+- [Sharing a topic's partitions among gateways](kafka-shared-partitions.md)
+- [Mappings: reading an absent field is an error](mapping-absent-fields.md)
+- [Mappings: binary keys and units of time](mapping-formats-and-units.md)
+- [Merge rules](merge-rules.md)
+- [Merging 25a88fa onto 0.2.1](merging-unreleased-work.md)
+- [Further spellings of Neo4j 5](neo4j-spellings.md)
+- [Copying a replica from several peers](parallel-replica-copy.md)
+- [Splitting the pipeline, and the queries that lose to PostgreSQL](pipeline-split.md)
+- [The planner's rules and their thresholds](planner-rules.md)
+- [Where the production profile spends CPU and memory](production-profile-costs.md)
+- [Quantified path patterns](quantified-paths.md)
+- [A recovery refuses whatever its files do not prove](recovery-rule.md)
+- [A repeated event is skipped only if it was compared](replay-rule.md)
+- [Benchmark runs of version 0.1.0](runs-0.1.0.md)
+- [Benchmark runs of version 0.2.0](runs-0.2.0.md)
+- [Schema changes that delete data](schema-changes.md)
+- [Intervals and queue bounds of the sequencers](sequencer-parameters.md)
+- [Import, restore and backup by several processes](sharded-tools.md)
+- [Comparing a property that has several types](single-type-comparisons.md)
+- [Thresholds of the storage engine and its checkpoints](storage-parameters.md)
+- [Deletes with suppress_for](suppression.md)
+- [Reading at an unconfirmed time](unconfirmed-time.md)
+- [A URL was taken for a local path](url-locations.md)
+
 ## Bugs
 
 One entry for each bug of 0.2.0, and for each that a fix caused: who found it, its cause, the fix and its test. The README lists the
@@ -161,7 +203,7 @@ One entry for each bug of 0.2.0, and for each that a fix caused: who found it, i
 - [LOSS-63: a CASE with a computed default erased a stored value](LOSS-63-case-with-a-computed-default.md)
 - [LOSS-64: a field that one list element lacked erased a stored value](LOSS-64-missing-field-in-one-element.md)
 - [LOSS-65: quarantined messages were replayed against their timestamps](LOSS-65-replay-against-timestamps.md)
-- [LOSS-66: `backup recover` does not refuse one old and one lagging replica of three (open)](LOSS-66-recovery-from-old-and-lagging-replicas.md)
+- [LOSS-66: `backup recover` does not refuse one old and one lagging replica of three](LOSS-66-recovery-from-old-and-lagging-replicas.md)
 - [LOSS-67: a numbered import overwrote edges that 0.2.0 had loaded from an `id` column](LOSS-67-row-numbers-after-upgrade.md)
 - [LOSS-68: a replay omitted a quarantined upsert for an upsert that the source had dropped](LOSS-68-replay-after-a-dropped-upsert.md)
 - [LOSS-69: a numbered import of two edge types overwrote edges that 0.2.0 had loaded from an `id` column](LOSS-69-two-types-after-upgrade.md)
@@ -173,12 +215,12 @@ One entry for each bug of 0.2.0, and for each that a fix caused: who found it, i
 - [LOSS-75: the number suggested for a replacement reached unrecorded ids](LOSS-75-suggested-number-below-a-file.md)
 - [LOSS-76: the advice for two corrected files of 0.2.0 overwrote the file between them](LOSS-76-advice-for-several-files.md)
 - [LOSS-77: beside a live stream, `import` checked no edge ids](LOSS-77-force-beside-a-live-stream.md)
-- [LOSS-78: an unrelated missing field hid an explicit null (partly open)](LOSS-78-selected-explicit-null.md)
+- [LOSS-78: an unrelated missing field hid an explicit null](LOSS-78-selected-explicit-null.md)
 - [LOSS-79: a changed edge counted as proof of a file's numbers](LOSS-79-offset-of-a-changed-edge.md)
-- [LOSS-80: an extended file of 0.1.0 overwrites the next file's edges (open)](LOSS-80-extended-file-of-0-1-0.md)
+- [LOSS-80: an extended file of 0.1.0 overwrites the next file's edges](LOSS-80-extended-file-of-0-1-0.md)
 - [LOSS-81: a moved last row proved a wrong offset](LOSS-81-offset-proved-by-the-last-row.md)
 - [LOSS-82: a map projection of a missing object removed a property](LOSS-82-map-projection-of-a-missing-object.md)
-- [LOSS-83: in a `coalesce`, a missing parent in an unselected member hides an explicit null (open)](LOSS-83-missing-parent-in-an-unselected-member.md)
+- [LOSS-83: in a `coalesce`, a missing parent in an unselected member hides an explicit null](LOSS-83-missing-parent-in-an-unselected-member.md)
 - [WRONG-1: a deposed Kafka leader made stale data look fresh](WRONG-1-deposed-kafka-leader.md)
 - [WRONG-2: a gateway whose clocks stood still served old data as fresh](WRONG-2-frozen-gateway.md)
 - [WRONG-3: deleted nodes returned after a halt or an added partition](WRONG-3-node-deletes-after-halt.md)
@@ -193,7 +235,7 @@ One entry for each bug of 0.2.0, and for each that a fix caused: who found it, i
 - [WRONG-12: a query missed a write that the same gateway had acknowledged](WRONG-12-worker-misses-acknowledged-write.md)
 - [WRONG-13: corrected `brokers` kept the old watermark](WRONG-13-watermark-after-broker-change.md)
 - [WRONG-14: a topic of almost only invalid messages counted as fresh](WRONG-14-invalid-counts.md)
-- [WRONG-15: skewed timestamps reorder a node delete (partly open)](WRONG-15-order-across-partitions.md)
+- [WRONG-15: skewed timestamps reorder a node delete](WRONG-15-order-across-partitions.md)
 - [WRONG-16: file structure became data, and ids changed between files](WRONG-16-file-structure-becomes-data.md)
 - [WRONG-17: release 0.1.0 started on a newer WAL](WRONG-17-directory-version.md)
 - [WRONG-18: local commands acted on another cluster with the same ports](WRONG-18-local-cluster-ports.md)
@@ -340,6 +382,7 @@ One entry for each bug of 0.2.0, and for each that a fix caused: who found it, i
 - [CRASH-76 (open): the checkpoints of storage nodes that share a file system do not fit together](CRASH-76-checkpoints-on-a-shared-disk.md)
 - [CRASH-77: a promotion logged a page before it checked the page's cost](CRASH-77-page-logged-before-its-check.md)
 - [CRASH-78: a new leader forgets the charges of the backlog (open)](CRASH-78-new-leader-forgets-charges.md)
+- [CRASH-79: a follower with a slow disk buffered too much of a snapshot](CRASH-79-snapshot-buffer.md)
 - [SEC-1: input after a TLS `close_notify` was buffered without a limit](SEC-1-input-after-close-notify.md)
 - [SEC-2: request headers alone made a gateway allocate gigabytes](SEC-2-declared-body-size.md)
 - [SEC-3: clients without a token blocked other clients](SEC-3-clients-without-a-token.md)
@@ -353,7 +396,7 @@ One entry for each bug of 0.2.0, and for each that a fix caused: who found it, i
 - [SEC-10: JSON output carried a producer's control characters to the terminal](SEC-10-control-characters-in-json.md)
 - [SEC-11: a replaced password stayed in the snapshot of a quiet cluster](SEC-11-replaced-password-on-a-quiet-cluster.md)
 - [SEC-12: deleted data stayed on running storage nodes](SEC-12-deleted-data-after-a-failed-copy.md)
-- [SEC-13: a deleted hub was split again, so its id stayed in the files (partly open)](SEC-13-deleted-hub-is-split-again.md)
+- [SEC-13: a deleted hub was split again, so its id stayed in the files](SEC-13-deleted-hub-is-split-again.md)
 - [PROMISE-1: a backup failed although the cluster could serve it](PROMISE-1-backup-through-faults.md)
 - [PROMISE-2: `AND` in `WHERE` did not guard a constant](PROMISE-2-guarded-constants-in-where.md)
 - [PROMISE-3: steady readers lost the end of a response](PROMISE-3-truncated-responses.md)
@@ -477,8 +520,8 @@ One entry for each bug of 0.2.0, and for each that a fix caused: who found it, i
 - [PROMISE-119: new daily files with recurring endpoints were refused after an upgrade](PROMISE-119-daily-files-with-recurring-endpoints.md)
 - [PROMISE-120: an unchanged file counted as a shortened version of an unrelated file](PROMISE-120-unrelated-files-with-one-first-number.md)
 - [PROMISE-121: a promotion waits for a page that would fit (open)](PROMISE-121-promotion-waits-for-its-estimate.md)
-- [PROMISE-122: a failed conversion in an unselected member invalidates the message (open)](PROMISE-122-conversion-in-an-unselected-member.md)
-- [PROMISE-123: an obsolete version of a numbered file blocks later corrections (open)](PROMISE-123-obsolete-version-blocks-a-correction.md)
+- [PROMISE-122: a failed conversion in an unselected member invalidates the message](PROMISE-122-conversion-in-an-unselected-member.md)
+- [PROMISE-123: an obsolete version of a numbered file blocks later corrections](PROMISE-123-obsolete-version-blocks-a-correction.md)
 - [TEST-1: `test_unread_responses_are_bounded` failed once in CI](TEST-1-unread-responses.md)
 - [TEST-2: The comparison with Neo4j accepted wrong results](TEST-2-neo4j-comparison-accepted-wrong-results.md)
 - [TEST-3: CI's recorded history checks no deadline or freshness](TEST-3-history-coverage.md)
