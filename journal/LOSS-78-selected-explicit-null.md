@@ -13,7 +13,7 @@ the other missing fields (`finish_operand`), unless one may have changed an unta
 **Failed attempt.** Applied to expressions with a quantifier, or with a `coalesce` in an iteration, the rule newly disagreed with a
 reference model in 6 of 720,000 generated cases. Those expressions keep all causes (`needs_all_causes`).
 
-**Open.** The forms under [known issues with nulls](../docs/kafka-mapping.md#known-issues-with-nulls);
+**Open.** The forms under known issues with nulls;
 `tests/known_bugs/test_kafka_computed_nulls.py` has expected failures.
 
 **Cost.** More calls for each member, key and step in the second evaluation that follows a null; not measured.

@@ -15,6 +15,6 @@ A `when` and a written `CASE` are unchanged.
 **Cost.** One more tracked read for a null subject, in the second evaluation that follows a null; not measured.
 Of 180,000 generated cases compared with a reference model, the fix corrected 737 wrong removals and added none. In 14 it leaves a property
 unchanged that should be removed, as before the fix of LOSS-78: the missing subject now counts in the
-[known issues with nulls](../docs/kafka-mapping.md#known-issues-with-nulls) like any other missing field.
+known issues with nulls like any other missing field.
 
 **Test.** `test_map_projection_keeps_the_origin_of_a_null_subject` and `test_map_projection_of_a_tombstone_is_omitted`, which fail without the fix.

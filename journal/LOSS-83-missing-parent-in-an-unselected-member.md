@@ -8,7 +8,7 @@
 **Cause.** `has_null_subject` belongs to the scope, not to the member, so `coalesce` takes the selected null for a field of a null.
 
 **Fix.** None. It needs a second kind of tag on a null, and every reader of a tag assumes that it means a missing field.
-The form is under [known issues with nulls](../docs/kafka-mapping.md#known-issues-with-nulls).
+The form is under known issues with nulls.
 
 **Failed attempt.** Clearing `has_null_subject` in `finish_operand` corrected the symptom, but also discarded the selected member's own flag:
 `coalesce({card: value.before.risk}[value.kind], value.risk)` then removed the value for `"before": null` and a missing `risk`.

@@ -8,7 +8,7 @@ So does a failed conversion in the second operand of a `nullIf` whose first is a
 **Cause.** `conversion_error` belongs to the scope, not to the member, and `close_member_scope` passes on that of every member.
 
 **Fix.** None. It needs a tag for a failed conversion on a null, and every reader of a tag assumes that it means a missing field.
-The forms and a workaround are under [known issues with nulls](../docs/kafka-mapping.md#known-issues-with-nulls).
+The forms and a workaround are under known issues with nulls.
 
 **Failed attempt.** Clearing `conversion_error` in `finish_operand` corrected the symptom, but also discarded the selected member's own error:
 `head([r IN value.risks | toInteger(r)])` then removed the value for `["n/a", null]` without a report, which is worse than an invalid message.
