@@ -97,6 +97,19 @@ def test_damaged_disk(cluster, tmp_path, role, damage):
         cluster.signal_nodes([other_id], signal.SIGKILL)
 
 
+@pytest.mark.parametrize("signal_number", [signal.SIGSTOP, signal.SIGKILL])
+def test_query_on_a_stopped_partition_fails_early(start_cluster, signal_number: int) -> None:
+    cluster = start_cluster(partitions=2)
+    client = cluster.create_client()
+    client.put_schema(SCHEMA)
+    replica_ids = [node["id"] for node in cluster.get_nodes("storage") if 1 in node["partitions"]]
+    cluster.signal_nodes(replica_ids, signal_number)
+    wait_until(lambda: client.get_status()["blocking_partition"] == 1, "stalled partition")
+    reply = client.post_query("MATCH (p:Person) RETURN count(p)", timeout_ms=30_000)
+    assert reply.error_code == "UNAVAILABLE" and reply.body["error"]["retryable"]
+    assert "partition 1, all of whose replicas are down" in reply.body["error"]["message"]
+
+
 def test_paused_partition_leaves_other_partitions_fresh(start_cluster):
     cluster = start_cluster(partitions=3)
     client = cluster.create_client()

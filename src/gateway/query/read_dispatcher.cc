@@ -22,6 +22,12 @@ constexpr Duration kPingInterval = 25ms;
 constexpr Duration kLongReadSilenceLimit = 200ms;
 // A query's read is not sent again after this many replicas have disconnected while they had it.
 constexpr int kMaxDisconnectionCount = 2;
+// A replica that is silent on an open connection may only be overloaded. It counts as stopped once
+// its partition has been reported as down for kMinDownDuration, and it has sent nothing during
+// kMaxConfirmationDelay of the read, or during this fraction of the read's time if that is less.
+constexpr Duration kMinDownDuration = 1s;
+constexpr Duration kMaxConfirmationDelay = 500ms;
+constexpr int kConfirmationDivisor = 3;
 constexpr std::size_t kMaxTrialBytes = 1 << 20;
 constexpr std::size_t kMaxRetainedPayloadBytes = 4096;
 // A server for which this much is queued gets no further reads.
@@ -81,6 +87,47 @@ void ReadDispatcher::apply_view() {
     impaired_replicas_ = timeline.get_health().impaired_replicas;
     selector_.set_impaired_replicas(impaired_replicas_);
   }
+  update_down_partitions();
+}
+
+void ReadDispatcher::update_down_partitions() {
+  const ClusterHealth& health = view_.get_timeline().get_health();
+  if (health.stalled_partitions.empty()) return down_partitions_.clear();
+  std::vector<std::size_t> down_counts(placement_catalog_->get_partition_count());
+  for (const auto& [partition, server, state] : health.impaired_replicas) {
+    if (state == ReplicaState::kDown && partition.value < down_counts.size())
+      ++down_counts[partition.value];
+  }
+  const auto previous = std::exchange(down_partitions_, {});
+  // A replica reports nothing while it applies one epoch. The stall's timeout allows for its size.
+  for (const auto& [partition, durable_epoch] : health.stalled_partitions) {
+    if (partition.value >= down_counts.size() ||
+        down_counts[partition.value] < selector_.get_replica_count(partition))
+      continue;
+    const auto entry = previous.find(partition);
+    down_partitions_[partition] =
+        entry != previous.end() ? entry->second : context_.loop.get_time();
+  }
+}
+
+bool ReadDispatcher::is_partition_stopped(const Read& read) {
+  if (down_partitions_.empty()) return false;
+  const auto entry = down_partitions_.find(read.parameters.partition);
+  if (entry == down_partitions_.end()) return false;
+  const MonotonicTime watch_time = *read.watch_time;
+  const MonotonicTime min_activity_time =
+      poll_time_ - std::min(kMaxConfirmationDelay,
+                            (read.parameters.deadline - watch_time) / kConfirmationDivisor);
+  const auto may_answer = [&](ServerId id) {
+    if (find_attempt(read.attempts, id) == nullptr) return true;
+    const Server& server = servers_[id];
+    if (server.disconnection_time >= watch_time && server.disconnection_time > server.activity_time)
+      return false;
+    return poll_time_ - entry->second < kMinDownDuration ||
+           std::max(watch_time, server.activity_time) > min_activity_time ||
+           is_receiving_reply(id, min_activity_time);
+  };
+  return !selector_.select_replica(read.parameters.partition, may_answer);
 }
 
 Status ReadDispatcher::check_partition(const ReadParameters& parameters, MonotonicTime now) {
@@ -344,6 +391,13 @@ void ReadDispatcher::check_reads() {
 
 void ReadDispatcher::check_read(std::uint64_t read_id, Read& read, MonotonicTime now) {
   if (read.tree.has_root()) return check_tree(read_id, read, now);
+  if (!read.watch_time) read.watch_time = now;
+  if (read.parameters.kind == ReadKind::kQuery && is_partition_stopped(read)) {
+    return fail_read(read_id, read,
+                     make_error(ErrorCode::kUnavailable,
+                                "the query needs partition {}, all of whose replicas are down",
+                                read.parameters.partition));
+  }
   bool is_answer_expected = false;
   std::optional<MonotonicTime> overdue_send_time;
   for (Attempt& attempt : read.attempts) {
@@ -457,6 +511,7 @@ void ReadDispatcher::release_read(std::uint64_t read_id, Read& read) {
     }
   }
   read.attempts.clear();
+  read.watch_time.reset();
   read.tree = {};
   read.send_count = read.disconnection_count = 0;
   read.is_stalled = false;

@@ -98,6 +98,7 @@ class ReadDispatcher {
     int send_count = 0;
     int disconnection_count = 0;  // Of live replicas, while they had the read.
     bool is_stalled = false;
+    std::optional<MonotonicTime> watch_time;  // Of the read's first check.
     ReplyTree tree;
     std::optional<MonotonicTime> tree_watch_time;  // The first check after its last reply.
   };
@@ -109,6 +110,10 @@ class ReadDispatcher {
   };
 
   void apply_view();
+  void update_down_partitions();
+  // Whether the sequencers report the read's partition as down, and the read itself confirms that
+  // for each replica. The report alone would fail the first reads after the partition resumes.
+  bool is_partition_stopped(const Read& read);
   Status check_partition(const ReadParameters& parameters, MonotonicTime now);
   // Returns false if no replica may be asked at present.
   bool send_attempt(std::uint64_t read_id, Read& read, MonotonicTime now);
@@ -159,6 +164,8 @@ class ReadDispatcher {
   absl::flat_hash_map<ServerId, Server> servers_;
   // Since when no replica of a partition has answered. An epoch that closes disproves them all.
   absl::flat_hash_map<PartitionId, MonotonicTime> silent_partitions_;
+  // Since when the sequencers report a partition as stalled and all of its replicas as down.
+  absl::flat_hash_map<PartitionId, MonotonicTime> down_partitions_;
   Epoch closed_epoch_;
   TimestampMs newest_applied_time_ = 0;
 };
