@@ -7,6 +7,7 @@
 #include "model/event_parser.h"
 #include "model/record_validation.h"
 #include "model/schema_json.h"
+#include "rpc/relay_messages.h"
 
 namespace epochgraph {
 namespace {
@@ -63,6 +64,19 @@ TEST(GatewayMessagesTest, SuppressionsAndConditionalUpsertsNeedTheFourthVersion)
     EXPECT_FALSE(check_records_fit_version(records, kThirdClusterVersion));
     EXPECT_TRUE(check_records_fit_version(records, kFourthClusterVersion));
   }
+}
+
+TEST(GatewayMessagesTest, RelayedMessagesPrefixThePlainOnes) {
+  const SubmitBatch batch{
+      .request_id = 9, .stream = "s", .validation = {BatchValidation{Epoch(3)}}};
+  EXPECT_EQ(encode_to_string(RelayedRequest<SubmitBatch>{ServerId(4), 7, batch}),
+            "\x04\x07" + encode_to_string(batch));
+  EXPECT_EQ(encode_to_string(RelayedRequest<FreshnessProbe>{ServerId(4), 7, {9}}), "\x04\x07\x09");
+  const SubmitReply reply{.request_id = 9, .details = {BatchDetails()}};
+  EXPECT_EQ(encode_to_string(RelayedReply<SubmitReply>{ServerId(4), reply}),
+            "\x04" + encode_to_string(reply));
+  EXPECT_EQ(RelayedRequest<SubmitBatch>::kType, 86);
+  EXPECT_EQ(RelayedReply<FreshnessReply>::kType, 90);
 }
 
 }  // namespace

@@ -55,22 +55,24 @@ Leader::Leader(const LeaderDependencies& dependencies)
   }
 }
 
-void Leader::handle_batch(ServerId gateway, SubmitBatch batch) {
+void Leader::handle_batch(const GatewayRoute& route, SubmitBatch batch) {
   const Schema& schema = history.get_catalog().schema;
   Status status = clock_.check_edge_times(batch.records, schema);
   if (status && metadata_.find_value(kUnconfirmedTimeKey))
     status = clock_.check_edge_lifetimes(schema);
-  if (!status) return send_reply(make_refusal({gateway, batch.request_id}, status.get_error()));
+  if (!status) return send_reply(make_refusal({route, batch.request_id}, status.get_error()));
   const RecordedHeadroom* headroom = progress.find_member_headroom(context.server_id);
   if (headroom != nullptr && headroom->resources.memory.limit_bytes > 0)
     batches_.set_available_memory(headroom->resources.memory.available_bytes);
   has_received_large_batch_ = has_received_large_batch_ || batch.records.size() >= kLargeBatchBytes;
   const Status catalog_status = check_split_deletes(batch.records);
-  batches_.add_batch(gateway, std::move(batch), context.loop.get_time(), catalog_status);
+  batches_.add_batch(route, std::move(batch), context.loop.get_time(), catalog_status);
 }
 
-void Leader::handle_command(ServerId gateway, SubmitCommand command) {
-  const RequestOrigin origin{gateway, command.request_id};
+void Leader::handle_command(const GatewayRoute& route, SubmitCommand command) {
+  const RequestOrigin origin{route, command.request_id};
+  if (auto reply = command_replies_.add_command(route.gateway, command.request_id))
+    return send_reply({route, *std::move(reply)});
   if (commands_.size() + open_.requests.size() >= kMaxWaitingCount + open_.batches.size()) {
     send_reply(make_refusal(
         origin, make_error(ErrorCode::kThrottled, "{} commands are waiting", kMaxWaitingCount)));
@@ -79,14 +81,14 @@ void Leader::handle_command(ServerId gateway, SubmitCommand command) {
   commands_.push_back({origin, std::move(command.command)});
 }
 
-void Leader::handle_probe(ServerId gateway, const FreshnessProbe& probe) {
+void Leader::handle_probe(const GatewayRoute& route, const FreshnessProbe& probe) {
   if (probes_.size() >= kMaxWaitingCount) probes_.pop_front();
   raft::LogIndex index = std::max(raft.get_commit_index(), first_index_);
   for (const SealedEpoch& epoch : sealed_) {
     if (context.loop.get_time() - epoch.seal_time < kMaxUnconfirmedSealAge) break;
     index = std::max(index, epoch.index);
   }
-  probes_.push_back({{gateway, probe.probe_id}, raft.get_replicator().request_read_round(), index});
+  probes_.push_back({{route, probe.probe_id}, raft.get_replicator().request_read_round(), index});
 }
 
 void Leader::handle_statistics(ServerId server, const ReplicaStatistics& statistics) {
@@ -132,7 +134,7 @@ void Leader::handle_commit() {
     if (state.catalog->has_suppressions && !request.stream.empty())
       details.suppression = {state.timestamp, std::move(request.suppressed_indexes)};
     if (details.replay_sums || details.suppression) reply.details.value = std::move(details);
-    send_reply({request.origin.gateway, std::move(reply)});
+    send_reply({request.origin.route, std::move(reply)});
   }
   counters.commit_latency.record_duration(commit_time_ - sealed_.front().seal_time);
   sealed_.pop_front();
@@ -402,9 +404,9 @@ void Leader::answer_probes() {
     if (probe.index > history.get_last_index() || !raft.is_round_confirmed(probe.round)) return;
     const Epoch committed_epoch =
         history.get_record(std::max(probe.index, history.get_first_index())).position.epoch;
-    context.messenger.send_message(probe.origin.gateway,
-                                   FreshnessReply{probe.origin.request_id, committed_epoch,
-                                                  progress.get_closed_epoch(), get_hint()});
+    send_to_gateway(context.messenger, probe.origin.route,
+                    FreshnessReply{probe.origin.request_id, committed_epoch,
+                                   progress.get_closed_epoch(), get_hint()});
   }
 }
 
@@ -419,7 +421,8 @@ void Leader::send_reply(AddressedReply reply) {
     if (error->code == ErrorCode::kSequenceConflict) ++counters.conflicting_batch_count;
   }
   reply.reply.hint = get_hint();
-  context.messenger.send_message(reply.gateway, reply.reply);
+  command_replies_.record_reply(reply.route.gateway, reply.reply);
+  send_to_gateway(context.messenger, reply.route, std::move(reply.reply));
 }
 
 void Leader::redirect_requests(const LeaderHint& hint) {
@@ -431,12 +434,12 @@ void Leader::redirect_requests(const LeaderHint& hint) {
   for (const WaitingCommand& command : commands_) origins.push_back(command.origin);
   for (const RequestOrigin& origin : batches_.list_held_requests()) origins.push_back(origin);
   for (const RequestOrigin& origin : origins) {
-    context.messenger.send_message(origin.gateway,
-                                   SubmitReply{.request_id = origin.request_id, .hint = hint});
+    send_to_gateway(context.messenger, origin.route,
+                    SubmitReply{.request_id = origin.request_id, .hint = hint});
   }
   for (const WaitingProbe& probe : probes_) {
-    context.messenger.send_message(
-        probe.origin.gateway, FreshnessReply{.probe_id = probe.origin.request_id, .hint = hint});
+    send_to_gateway(context.messenger, probe.origin.route,
+                    FreshnessReply{.probe_id = probe.origin.request_id, .hint = hint});
   }
 }
 

@@ -12,6 +12,7 @@
 #include "rpc/server_context.h"
 #include "sequencer/admission/batch_queue.h"
 #include "sequencer/admission/catch_up_pacer.h"
+#include "sequencer/admission/command_reply_cache.h"
 #include "sequencer/admission/epoch_suppressions.h"
 #include "sequencer/admission/throttle.h"
 #include "sequencer/catalog_tuner.h"
@@ -40,9 +41,9 @@ class Leader : private LeaderDependencies {
  public:
   explicit Leader(const LeaderDependencies& dependencies);
 
-  void handle_batch(ServerId gateway, SubmitBatch batch);
-  void handle_command(ServerId gateway, SubmitCommand command);
-  void handle_probe(ServerId gateway, const FreshnessProbe& probe);
+  void handle_batch(const GatewayRoute& route, SubmitBatch batch);
+  void handle_command(const GatewayRoute& route, SubmitCommand command);
+  void handle_probe(const GatewayRoute& route, const FreshnessProbe& probe);
   void handle_statistics(ServerId server, const ReplicaStatistics& statistics);
   void handle_copy_origins(ServerId server, const CopyOrigins& copies) {
     for (const CopyOrigin& origin : copies.origins) digests_.record_copy_origin(server, origin);
@@ -203,6 +204,7 @@ class Leader : private LeaderDependencies {
   OpenEpoch open_;
   std::deque<SealedEpoch> sealed_;
   std::deque<WaitingCommand> commands_;
+  CommandReplyCache command_replies_;
   std::deque<WaitingProbe> probes_;
   raft::LogIndex recorded_closed_index_ = first_index_;
   IngestLimits limits_;

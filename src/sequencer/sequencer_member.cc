@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include "rpc/unconfirmed_time.h"
+#include "sequencer/admission/relay_limits.h"
 #include "sequencer/admission/resource_limits.h"
 
 namespace epochgraph {
@@ -14,6 +15,23 @@ constexpr Duration kHealthInterval = 50ms;
 constexpr Duration kTrimInterval = 2 * kMaxReportInterval;
 // About 2 ms of hashing. More is left to the next iteration.
 constexpr std::uint64_t kMaxAppliedBytes = std::uint64_t{8} << 20;
+
+template <typename Submission>
+SubmitReply make_redirect(const Submission& submission, const LeaderHint& hint) {
+  return {.request_id = submission.request_id, .hint = hint};
+}
+
+FreshnessReply make_redirect(const FreshnessProbe& probe, const LeaderHint& hint) {
+  return {.probe_id = probe.probe_id, .hint = hint};
+}
+
+template <typename Reply>
+void register_reply_forwarder(Messenger& messenger) {
+  messenger.register_handler<RelayedReply<Reply>>(
+      [&messenger](ServerId, const RelayedReply<Reply>& relayed) {
+        messenger.send_message(relayed.gateway, relayed.reply);
+      });
+}
 
 }  // namespace
 
@@ -132,37 +150,61 @@ void SequencerMember::forward_statistics(ServerId server, ReplicaStatistics stat
   }
 }
 
-void SequencerMember::register_gateway_handlers() {
-  const auto redirect_request = [this](ServerId gateway, std::uint64_t request_id) {
-    context_.messenger.send_message(gateway,
-                                    SubmitReply{.request_id = request_id, .hint = get_hint()});
-  };
-  register_handler<SubmitBatch>([=, this](ServerId gateway, SubmitBatch& batch) {
-    if (Leader* leader = update_leader()) {
-      inbound_link_.record_batch(batch.records.size());
-      leader->handle_batch(gateway, std::move(batch));
-    } else {
-      redirect_request(gateway, batch.request_id);
+template <typename Request>
+void SequencerMember::forward_to_leader(ServerId leader, const RelayedRequest<Request>& relayed) {
+  // A probe is small and has its own channel, so batches do not raise the gateway's ages.
+  if constexpr (!std::is_same_v<Request, FreshnessProbe>) {
+    std::size_t byte_count = 0;
+    if constexpr (std::is_same_v<Request, SubmitBatch>) byte_count = relayed.request.records.size();
+    if (const Status status = check_relay_capacity(context_, progress_, leader, byte_count);
+        !status) {
+      const RequestOrigin origin{{relayed.gateway}, relayed.request.request_id};
+      return context_.messenger.send_message(relayed.gateway,
+                                             make_refusal(origin, status.get_error()).reply);
     }
+  }
+  context_.messenger.send_message(leader, relayed);
+}
+
+template <typename Request, typename Handler>
+void SequencerMember::register_leader_request(Handler handler) {
+  register_handler<Request>([=, this](ServerId gateway, Request& request) {
+    if (Leader* leader = update_leader()) return handler(*leader, GatewayRoute{gateway}, request);
+    context_.messenger.send_message(gateway, make_redirect(request, get_hint()));
   });
+  register_handler<RelayedRequest<Request>>(
+      [=, this](ServerId sender, RelayedRequest<Request>& relayed) {
+        GatewayRoute route{relayed.gateway};
+        if (sender != relayed.gateway) route.relay = sender;
+        if (relayed.term == raft_.get_term()) {
+          if (Leader* leader = update_leader()) return handler(*leader, route, relayed.request);
+          const std::optional<ServerId> leader_id = raft_.get_leader();
+          if (leader_id && leader_id != context_.server_id && !route.relay)
+            return forward_to_leader(*leader_id, relayed);
+        }
+        send_to_gateway(context_.messenger, route, make_redirect(relayed.request, get_hint()));
+      });
+}
+
+void SequencerMember::register_gateway_handlers() {
+  register_leader_request<SubmitBatch>(
+      [this](Leader& leader, const GatewayRoute& route, SubmitBatch& batch) {
+        inbound_link_.record_batch(batch.records.size());
+        leader.handle_batch(route, std::move(batch));
+      });
   register_handler<SubmissionMark>([this](ServerId gateway, const SubmissionMark& mark) {
     if (leader_) inbound_link_.record_mark(gateway, mark, context_.loop.get_time());
   });
-  register_handler<SubmitCommand>([=, this](ServerId gateway, SubmitCommand& command) {
-    if (Leader* leader = update_leader()) {
-      leader->handle_command(gateway, std::move(command));
-    } else {
-      redirect_request(gateway, command.request_id);
-    }
-  });
-  register_handler<FreshnessProbe>([this](ServerId gateway, const FreshnessProbe& probe) {
-    if (Leader* leader = update_leader()) {
-      leader->handle_probe(gateway, probe);
-    } else {
-      context_.messenger.send_message(
-          gateway, FreshnessReply{.probe_id = probe.probe_id, .hint = get_hint()});
-    }
-  });
+  register_leader_request<SubmitCommand>(
+      [](Leader& leader, const GatewayRoute& route, SubmitCommand& command) {
+        leader.handle_command(route, std::move(command));
+      });
+  register_leader_request<FreshnessProbe>(
+      [](Leader& leader, const GatewayRoute& route, const FreshnessProbe& probe) {
+        leader.handle_probe(route, probe);
+      });
+  register_reply_forwarder<SubmitReply>(context_.messenger);
+  register_reply_forwarder<FreshnessReply>(context_.messenger);
   register_handler<FeedSubscribe>([this](ServerId gateway, const FeedSubscribe& request) {
     if (!may_receive_foreign_epochs()) progress_.record_closed_epoch(request.closed_epoch);
     gateway_feed_.add_subscription(gateway, request);

@@ -39,6 +39,12 @@ class SequencerMember {
   void register_handler(Handler handler);
   void register_storage_handlers();
   void register_gateway_handlers();
+  // Handles `Request` in its plain and its relayed form. A leader calls
+  // `handler(Leader&, const GatewayRoute&, Request&)`.
+  template <typename Request, typename Handler>
+  void register_leader_request(Handler handler);
+  template <typename Request>
+  void forward_to_leader(ServerId leader, const RelayedRequest<Request>& relayed);
   void forward_statistics(ServerId server, ReplicaStatistics statistics);
   void schedule_iteration();
   void schedule_wakeup(MonotonicTime time);

@@ -50,6 +50,37 @@ def test_minority_with_gateway_acknowledges_nothing(cluster):
         wait_until_healthy(client)
 
 
+def test_gateway_without_a_link_to_the_leader_serves(cluster: NamespaceCluster) -> None:
+    gateway, client = cluster.get_nodes("gateway")[0], cluster.create_client(0)
+    client.put_schema({"nodes": {"A": {"id": "int", "props": {"n": "int"}, "merge": {"n": "sum"}}}})
+    event = {"op": "upsert_node", "label": "A", "id": 1, "props": {"n": 1}}
+    query = "MATCH (a:A {id: 1}) RETURN a.n"
+
+    def is_relaying() -> bool:
+        return "only through" in str(client.get_status()["problems"])
+
+    for seq, (hook, address) in enumerate([("input", "saddr"), ("output", "daddr")], start=1):
+        leader_id = select_node(cluster, "leader")
+        host = next(node["host"] for node in cluster.nodes if node["id"] == leader_id)
+        rules = f"""table ip cut {{
+            chain {hook} {{ type filter hook {hook} priority 0; ip {address} {host} drop; }}
+        }}"""
+        with cluster.filter_packets([gateway], rules):
+            # On a loaded machine, an election may end the need for a relay.
+            wait_until(
+                lambda: is_relaying() or client.get_status()["leader"] not in (leader_id, None),
+                "route to a leader",
+            )
+            wait_until(lambda: client.post_events("s", [event], seq).status == 200, "write")
+            rows = wait_until(
+                lambda: client.post_query(query, max_staleness_ms=0).body.get("rows"),
+                "bounded read",
+            )
+            assert rows == [[seq]]
+        wait_until_healthy(client)
+        wait_until(lambda: not is_relaying(), "direct link")
+
+
 def test_gateway_that_loses_packets_is_not_ready(cluster):
     lossy_client, other_client = cluster.create_client(0), cluster.create_client(1)
 

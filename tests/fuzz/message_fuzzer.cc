@@ -7,6 +7,7 @@
 #include "rpc/log_messages.h"
 #include "rpc/peer_handshake.h"
 #include "rpc/read_messages.h"
+#include "rpc/relay_messages.h"
 #include "rpc/status_messages.h"
 #include "tests/fuzz/bounded_query.h"
 
@@ -19,7 +20,8 @@ using AnyMessage =
     std::variant<LeaderAnnouncement, SubmitBatch, SubmitCommand, SubmitReply, FreshnessReply,
                  FeedSubscribe, FeedUpdate, ClusterStatusReply, Subscribe, EpochDelivery,
                  SubscriptionRefusal, ProgressReport, ReplicaStatistics, ReadRequest, ReadReply,
-                 ServerReport, raft::Message, Value>;
+                 ServerReport, raft::Message, Value, RelayedRequest<SubmitBatch>,
+                 RelayedReply<SubmitReply>>;
 
 constexpr auto kQueries = std::to_array<std::string_view>({
     "MATCH (a)-[r]->(b) RETURN a, r, b",

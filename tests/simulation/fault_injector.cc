@@ -27,6 +27,7 @@ void FaultInjector::start_faults(std::string_view required_kind) {
       {"isolate_random_group", &FaultInjector::isolate_random_group},
       {"isolate_minority", &FaultInjector::isolate_minority},
       {"block_random_links", &FaultInjector::block_random_links},
+      {"block_leader_links", &FaultInjector::block_leader_links},
       {"degrade_network", &FaultInjector::degrade_network},
       {"saturate_loop", &FaultInjector::saturate_loop},
       {"slow_disk", &FaultInjector::degrade_disk},
@@ -282,6 +283,16 @@ bool FaultInjector::isolate_minority() {
   minority_ = {leaders[0], gateway, replica};
   simulator_.isolate_servers(minority_);
   workload_.set_minority_gateway(gateway);
+  return true;
+}
+
+bool FaultInjector::block_leader_links() {
+  const std::vector<ServerId> leaders = cluster_.get_leaders();
+  if (leaders.empty() || !begin_network_partition()) return false;
+  for (const ServerId gateway : cluster_.get_gateway_ids()) {
+    if (random_.draw_bool()) simulator_.network.block_link(gateway, leaders[0]);
+    if (random_.draw_bool()) simulator_.network.block_link(leaders[0], gateway);
+  }
   return true;
 }
 

@@ -63,6 +63,7 @@ class FaultInjector {
   bool isolate_random_group();
   bool isolate_minority();
   bool block_random_links();
+  bool block_leader_links();
   bool degrade_network();
   bool saturate_loop();
   bool degrade_disk();

@@ -33,10 +33,7 @@ void LeaderSubmitter::start() {
 
 void LeaderSubmitter::submit_batch(SubmitBatch batch, std::string records, MonotonicTime deadline,
                                    AcceptanceCallback callback) {
-  const Catalog& catalog = *view_.get_timeline().get_newest_catalog();
-  // The catalog of epoch 0 is the configuration file's, which does not know the cluster's version.
-  const ClusterVersion version =
-      catalog.version == Epoch() ? kFirstClusterVersion : catalog.cluster_version;
+  const ClusterVersion version = view_.get_cluster_version();
   if (const Status status = check_records_fit_version(records, version); !status) {
     return context_.loop.defer_task(
         [status, callback = std::move(callback)]() mutable { callback(status.get_error()); });
@@ -82,14 +79,14 @@ void LeaderSubmitter::queue_submission(std::uint64_t id) {
 }
 
 void LeaderSubmitter::send_submissions() {
-  const std::optional<ServerId> leader = view_.get_leader();
-  if (!leader) return;
+  const std::optional<ServerId> next_hop = view_.get_next_hop();
+  if (!next_hop) return;
   if (leader_generation_ != view_.get_leader_generation()) {
     leader_generation_ = view_.get_leader_generation();
     for (const auto& [id, submission] : submissions_) queue_times_[id] = context_.loop.get_time();
   }
   while (!queue_times_.empty() &&
-         context_.messenger.get_network().get_queued_bytes(*leader) < kMaxQueuedBytes) {
+         context_.messenger.get_network().get_queued_bytes(*next_hop) < kMaxQueuedBytes) {
     const auto [id, queue_time] = *queue_times_.begin();
     queue_times_.erase(queue_times_.begin());
     Submission& submission = submissions_.at(id);
@@ -126,7 +123,7 @@ void LeaderSubmitter::send_submission(std::uint64_t id, Submission& submission) 
     // The leader's timeout starts when the batch has arrived, and its refusal must not be late.
     const std::size_t byte_count =
         submission.records.size() +
-        context_.messenger.get_network().get_queued_bytes(*view_.get_leader());
+        context_.messenger.get_network().get_queued_bytes(*view_.get_next_hop());
     const Duration transfer_time =
         std::min(kTransferTimePerByte * static_cast<std::int64_t>(byte_count), remaining_time / 2);
     batch->timeout = compute_reply_deadline(now, remaining_time) - now - transfer_time;
@@ -135,7 +132,7 @@ void LeaderSubmitter::send_submission(std::uint64_t id, Submission& submission) 
   std::visit(
       [&](auto& message) {
         message.request_id = id;
-        context_.messenger.send_message(*view_.get_leader(), message);
+        view_.send_to_leader(message);
       },
       submission.message);
   send_mark(submission);
@@ -147,11 +144,9 @@ void LeaderSubmitter::send_submission(std::uint64_t id, Submission& submission) 
 
 void LeaderSubmitter::send_mark(const Submission& submission) {
   const MonotonicTime now = context_.loop.get_time();
-  const Catalog& catalog = *view_.get_timeline().get_newest_catalog();
-  // The catalog of epoch 0 is the configuration file's, which does not know the cluster's version.
   if (now < next_mark_time_ || submission.records.empty() ||
-      submission.records.size() > kMaxMarkedBatchBytes || catalog.version == Epoch() ||
-      catalog.cluster_version < kThirdClusterVersion) {
+      submission.records.size() > kMaxMarkedBatchBytes || view_.get_relay() ||
+      view_.get_cluster_version() < kThirdClusterVersion) {
     return;
   }
   next_mark_time_ = now + kSubmissionMarkInterval;
@@ -168,9 +163,9 @@ void LeaderSubmitter::schedule_resend(std::uint64_t id, Submission& submission, 
 }
 
 bool LeaderSubmitter::is_being_sent(const Submission& submission) const {
-  const std::optional<ServerId> leader = view_.get_leader();
-  return leader && submission.send_end_offset &&
-         context_.messenger.get_network().get_queued_bytes(*leader) >
+  const std::optional<ServerId> next_hop = view_.get_next_hop();
+  return next_hop && submission.send_end_offset &&
+         context_.messenger.get_network().get_queued_bytes(*next_hop) >
              sent_bytes_ - *submission.send_end_offset;
 }
 
@@ -186,7 +181,7 @@ void LeaderSubmitter::handle_reply(ServerId sender, SubmitReply reply) {
   }
   if (reply.outcome != SubmitOutcome::kRefused || !reply.error) {
     // A late refusal may concern a copy that was sent to an earlier term of the same leader.
-    if (view_.get_leader() == sender) schedule_resend(id, submission, kThrottledRetryDelay);
+    if (view_.get_next_hop() == sender) schedule_resend(id, submission, kThrottledRetryDelay);
     view_.handle_leader_refusal(sender, reply.hint);
     return send_submissions();
   }

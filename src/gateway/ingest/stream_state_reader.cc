@@ -13,14 +13,14 @@ void StreamStateReader::start() {
 
 void StreamStateReader::read_page(StreamStateCursor cursor, MonotonicTime deadline,
                                   Callback callback) {
-  const std::optional<ServerId> leader = view_.get_leader();
-  if (!leader) return callback(make_error(ErrorCode::kUnavailable, "the cluster has no leader"));
+  const std::optional<ServerId> member = view_.get_next_hop();
+  if (!member) return callback(make_error(ErrorCode::kUnavailable, "the cluster has no leader"));
   // Random, so that a reply to an earlier process matches nothing.
   const std::uint64_t id = context_.loop.generate_random();
   const TimerId timer = context_.loop.start_timer(deadline - context_.loop.get_time(),
                                                   [this, id] { finish_read(id, std::nullopt); });
   reads_[id] = {timer, std::move(callback)};
-  context_.messenger.send_message(*leader, StreamStateRequest{id, std::move(cursor)});
+  context_.messenger.send_message(*member, StreamStateRequest{id, std::move(cursor)});
 }
 
 void StreamStateReader::finish_read(std::uint64_t id, std::optional<StreamStatePage> page) {

@@ -46,7 +46,7 @@ void StatusCollector::gather_reports(Content content, Callback callback) {
     if (is_awaited) round.awaited_servers.insert(server.id);
     if (!is_status || !server.is_sequencer) continue;
     context_.messenger.send_message(server.id, ClusterStatusRequest{round.id});
-    if (is_awaited || view_.get_leader() == server.id) round.awaited_sequencers.insert(server.id);
+    if (is_awaited || view_.get_next_hop() == server.id) round.awaited_sequencers.insert(server.id);
   }
 }
 

@@ -223,6 +223,10 @@ void list_problems(const ClusterView& view, ClusterSummary& summary) {
   const std::string symptom = view.describe_problem();
   const bool has_leader = !summary.leader.empty();
   if (!has_leader) problems.push_back(symptom + ": " + describe_sequencers(summary));
+  if (const auto relay = view.get_relay(); relay && has_leader) {
+    problems.push_back(fmt::format("this gateway reaches the sequencer leader {} only through {}",
+                                   summary.leader, view.get_server_name(*relay)));
+  }
   if (const auto id = summary.blocking_partition; id && id->value < summary.partitions.size()) {
     problems.push_back(fmt::format("partition {} blocks closing: {}", *id,
                                    describe_replicas(summary.partitions[id->value])));
@@ -339,6 +343,8 @@ void write_view_metrics(const ClusterView& view, MonotonicTime now, MetricWriter
       age_ms ? static_cast<double>(*age_ms) / 1000 : std::numeric_limits<double>::infinity());
   writer.add_gauge("leader_reachable", "Whether a sequencer leader confirms the gateway's probes.",
                    view.is_leader_responsive());
+  writer.add_gauge("leader_relayed", "Whether the gateway reaches the leader through a follower.",
+                   view.get_relay().has_value());
   for (const StalledPartition& stalled : timeline.get_health().stalled_partitions) {
     writer.add_gauge("partition_stalled", "Present while the partition blocks closing.", 1,
                      {{"partition", std::to_string(stalled.partition.value)}});

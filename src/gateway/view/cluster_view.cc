@@ -67,6 +67,7 @@ void ClusterView::send_probe() {
   const MonotonicTime now = context_.loop.get_time();
   const FreshnessProbe probe{++next_probe_id_};
   pending_probes_.push_back({probe.probe_id, now});
+  send_relayed_probes(probe, now);
   const Duration silence = now - pending_probes_.front().send_time;
   if (leader_ && silence < std::chrono::milliseconds(settings_.leader_timeout_ms)) {
     return context_.messenger.send_message(*leader_, probe);
@@ -76,11 +77,26 @@ void ClusterView::send_probe() {
   }
 }
 
+void ClusterView::send_relayed_probes(const FreshnessProbe& probe, MonotonicTime now) {
+  // A distant leader always has old probes pending, but its answers keep arriving.
+  const Duration silence =
+      now - std::max(pending_probes_.front().send_time, relay_selector_.get_last_reply_time());
+  if (leader_ && silence < std::chrono::milliseconds(settings_.leader_timeout_ms)) {
+    if (const auto candidate = relay_selector_.get_candidate())
+      send_through_relay(*candidate, probe);
+  } else if (get_cluster_version() >= kFourthClusterVersion) {
+    for (const ServerId member : get_topology().get_sequencers()) {
+      // A sequencer in this process shares the gateway's connection to the leader.
+      if (member != leader_ && member != context_.server_id) send_through_relay(member, probe);
+    }
+  }
+}
+
 void ClusterView::handle_probe_reply(ServerId sender, const FreshnessReply& reply) {
   timeline_.advance_durable_epoch(reply.closed_epoch);
   probed_durable_epoch_ = std::max(probed_durable_epoch_, reply.closed_epoch);
   if (!reply.committed_epoch) return handle_leader_refusal(sender, reply.hint);
-  if (reply.hint.term >= leader_term_) set_leader(sender, reply.hint.term);
+  if (reply.hint.term >= leader_term_) update_route(sender, reply);
 
   const auto probe = std::ranges::find(pending_probes_, reply.probe_id, &Probe::id);
   if (probe == pending_probes_.end()) return;
@@ -106,6 +122,7 @@ void ClusterView::handle_leader_refusal(ServerId sender, const LeaderHint& hint)
 void ClusterView::apply_hint(const LeaderHint& hint) {
   if (hint.leader && hint.term > leader_term_) {
     set_leader(*hint.leader, hint.term);
+    ensure_subscription(*hint.leader);
     send_probe();
   }
 }
@@ -114,13 +131,37 @@ void ClusterView::set_leader(ServerId leader, std::uint64_t term) {
   GRAPH_CHECK(term >= leader_term_, "the leader's term fell from {} to {}", leader_term_, term);
   if (term != leader_term_) {
     spdlog::info("gateway: sequencer {} leads term {}", get_server_name(leader), term);
+    relay_selector_ = make_relay_selector();
   }
   if (leader_ != leader || term != leader_term_) ++leader_generation_;
   leader_ = leader;
   leader_term_ = term;
+}
+
+void ClusterView::update_route(ServerId sender, const FreshnessReply& reply) {
+  const ServerId leader = reply.hint.leader.value_or(sender);
+  set_leader(leader, reply.hint.term);
+  // A reply to an earlier process of this server may have any id.
+  const std::uint64_t probe_id = std::min(reply.probe_id, next_probe_id_);
+  const std::optional<ServerId> previous_relay = get_relay();
+  const MonotonicTime now = context_.loop.get_time();
+  sender == leader ? relay_selector_.record_direct_reply(probe_id, now)
+                   : relay_selector_.record_relayed_reply(sender, probe_id, now);
+  const std::optional<ServerId> relay = get_relay();
   // The leader learns first of each commit, and gateways that share a feed see an epoch close at
   // the same moment.
-  if (feed_member_ != leader || !is_feed_connected_) subscribe_to_feed(leader);
+  if (!relay && sender == leader) ensure_subscription(leader);
+  if (relay == previous_relay) return;
+  // The requests that the relay has forwarded are still answered through it.
+  if (!relay) return spdlog::info("gateway: the link to the sequencer leader works again");
+  spdlog::warn("gateway: the sequencer leader {} answers only through {}", get_server_name(leader),
+               get_server_name(*relay));
+  ++leader_generation_;
+  ensure_subscription(*relay);
+}
+
+void ClusterView::ensure_subscription(ServerId member) {
+  if (feed_member_ != member || !is_feed_connected_) subscribe_to_feed(member);
 }
 
 void ClusterView::subscribe_to_next_member() {
@@ -219,7 +260,8 @@ void ClusterView::probe_sequencers(const Topology& topology) {
 }
 
 void ClusterView::handle_connection_loss(ServerId peer) {
-  if (leader_ == peer) leader_.reset();
+  if (get_next_hop() == peer) leader_.reset();
+  if (relay_selector_.get_candidate() == peer) relay_selector_ = make_relay_selector();
   if (feed_member_ == peer) is_feed_connected_ = false;
 }
 
@@ -282,6 +324,12 @@ bool ClusterView::is_leader_responsive() const {
 std::string ClusterView::get_server_name(ServerId server) const {
   const ServerDescriptor* descriptor = get_topology().find_server(server);
   return descriptor != nullptr ? descriptor->name : fmt::format("#{}", server);
+}
+
+ClusterVersion ClusterView::get_cluster_version() const {
+  const Catalog& catalog = *timeline_.get_newest_catalog();
+  // The catalog of epoch 0 is the configuration file's, which does not know the cluster's version.
+  return catalog.version == Epoch() ? kFirstClusterVersion : catalog.cluster_version;
 }
 
 std::string ClusterView::describe_problem() const {

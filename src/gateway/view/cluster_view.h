@@ -16,7 +16,8 @@
 #include "gateway/gateway_settings.h"
 #include "gateway/view/epoch_timeline.h"
 #include "gateway/view/freshness_tracker.h"
-#include "rpc/gateway_messages.h"
+#include "gateway/view/relay_selector.h"
+#include "rpc/relay_messages.h"
 #include "rpc/server_context.h"
 
 namespace epochgraph {
@@ -39,8 +40,23 @@ class ClusterView {
   // The newest catalog, with the addresses of the configuration file.
   const CatalogPtr& get_configured_catalog() const { return configured_catalog_; }
   std::string get_server_name(ServerId server) const;
+  // The version whose messages may be sent.
+  ClusterVersion get_cluster_version() const;
 
   std::optional<ServerId> get_leader() const { return leader_; }
+  // The follower through which requests reach the leader, while the direct link has failed.
+  // This and the next two are only for the primary.
+  std::optional<ServerId> get_relay() const {
+    return leader_ ? relay_selector_.get_relay() : std::nullopt;
+  }
+  // The relay, or else the leader.
+  std::optional<ServerId> get_next_hop() const { return get_relay() ? get_relay() : leader_; }
+  // Requires a leader. The reply comes from the next hop.
+  template <typename Request>
+  void send_to_leader(const Request& request) {
+    if (const auto relay = get_relay()) return send_through_relay(*relay, request);
+    context_.messenger.send_message(*leader_, request);
+  }
   // Increases whenever requests sent to the leader may have been lost.
   std::uint64_t get_leader_generation() const { return leader_generation_; }
   // Whether a leader has recently proved that it has a quorum.
@@ -89,14 +105,26 @@ class ClusterView {
     std::optional<MonotonicTime> synchronized_time;
   };
 
+  template <typename Request>
+  void send_through_relay(ServerId relay, const Request& request) {
+    context_.messenger.send_message(
+        relay, RelayedRequest<Request>{context_.server_id, leader_term_, request});
+  }
+  RelaySelector make_relay_selector() const {
+    return RelaySelector(settings_.leader_timeout_ms * 1ms);
+  }
   bool was_paused(MonotonicTime now) const;
   void run_tick();
   void send_probe();
+  void send_relayed_probes(const FreshnessProbe& probe, MonotonicTime now);
   void publish_addresses(const Topology& topology);
   void adopt_newest_catalog();
   void subscribe_to_feed(ServerId member);
+  void ensure_subscription(ServerId member);
   void subscribe_to_next_member();
   void set_leader(ServerId leader, std::uint64_t term);
+  // `reply` is a confirmation, and `sender` its leader or a relay.
+  void update_route(ServerId sender, const FreshnessReply& reply);
   void apply_hint(const LeaderHint& hint);
   // Returns false if `update` does not continue the timeline.
   bool apply_feed_update(FeedUpdate update);
@@ -122,6 +150,7 @@ class ClusterView {
   std::optional<ServerId> leader_;
   std::uint64_t leader_term_ = 0;  // The highest term whose leader is known.
   std::uint64_t leader_generation_ = 0;
+  RelaySelector relay_selector_ = make_relay_selector();  // Of leader_term_.
   std::optional<MonotonicTime> last_confirmation_time_;
   Epoch probed_durable_epoch_;       // May be newer than the timeline.
   MonotonicTime notification_time_;  // Of the last call of the listeners.

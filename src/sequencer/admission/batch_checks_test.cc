@@ -31,7 +31,7 @@ TEST(BatchChecksTest, RefusesOnlyEventsThatALaterSchemaInvalidates) {
     const SequencerSettings settings;
     PendingMetadata metadata{state};
     BatchQueue queue{state, settings, metadata};
-    queue.add_batch(ServerId(1),
+    queue.add_batch({ServerId(1)},
                     {.timeout = 1s,
                      .stream = "s",
                      .last_position = 1,

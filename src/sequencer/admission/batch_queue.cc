@@ -31,16 +31,16 @@ std::string format_reason(const std::string& reason) { return reason.empty() ? "
 }  // namespace
 
 AddressedReply make_refusal(const RequestOrigin& origin, Error error, std::uint64_t position) {
-  return {origin.gateway,
+  return {origin.route,
           {.request_id = origin.request_id,
            .outcome = SubmitOutcome::kRefused,
            .position = position,
            .error = std::move(error)}};
 }
 
-void BatchQueue::add_batch(ServerId gateway, SubmitBatch batch, MonotonicTime now,
+void BatchQueue::add_batch(const GatewayRoute& route, SubmitBatch batch, MonotonicTime now,
                            const Status& catalog_status) {
-  const RequestOrigin origin{gateway, batch.request_id};
+  const RequestOrigin origin{route, batch.request_id};
   const BatchKey key{batch.previous_position, origin};
   const auto known = streams_.find(batch.stream);
   if (known != streams_.end() && known->second.batches.contains(key)) return;
@@ -196,7 +196,7 @@ std::optional<BatchQueue::BatchKey> BatchQueue::answer_replayed_batches(
     } else if (has_new_events || is_defect_injected(Defect::kApplyRepeatedBatch)) {
       return key;
     } else {
-      replies_.push_back({origin.gateway,
+      replies_.push_back({origin.route,
                           {origin.request_id, SubmitOutcome::kAccepted, state_.position.epoch,
                            committed_position}});
       replies_.back().reply.skipped_count = batch.last_position - previous_position;

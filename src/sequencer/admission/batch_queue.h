@@ -19,6 +19,7 @@
 #include <tuple>
 #include <vector>
 
+#include "rpc/relay_messages.h"
 #include "sequencer/admission/batch_cost.h"
 #include "sequencer/admission/pending_metadata.h"
 #include "sequencer/log/replicated_state.h"
@@ -27,13 +28,13 @@
 namespace epochgraph {
 
 struct RequestOrigin {
-  ServerId gateway;
+  GatewayRoute route;
   std::uint64_t request_id = 0;
   auto operator<=>(const RequestOrigin&) const = default;
 };
 
 struct AddressedReply {
-  ServerId gateway;
+  GatewayRoute route;
   SubmitReply reply;
 };
 
@@ -68,7 +69,7 @@ class BatchQueue {
       : state_(state), settings_(settings), metadata_(metadata) {}
 
   // An error in `catalog_status` refuses a valid batch, unless it is already held or admitted.
-  void add_batch(ServerId gateway, SubmitBatch batch, MonotonicTime now,
+  void add_batch(const GatewayRoute& route, SubmitBatch batch, MonotonicTime now,
                  const Status& catalog_status = {});
   // Answers replays and conflicts. This call and the next require that `state` includes every
   // entry of earlier terms.

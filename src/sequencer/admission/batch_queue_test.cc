@@ -20,7 +20,7 @@ class BatchQueueTest : public testing::Test {
                  const std::vector<Operation>& operations, Duration timeout = 1s) {
     std::string records;
     for (const Operation operation : operations) append_record({.operation = operation}, records);
-    queue.add_batch(ServerId(1),
+    queue.add_batch({ServerId(1)},
                     {.request_id = ++request_id,
                      .timeout = timeout,
                      .stream = stream,
@@ -70,7 +70,7 @@ TEST_F(BatchQueueTest, HeldBatchIsChargedForAnIndexOnlyWhileItIsCopied) {
                  .node = {LabelId(), Scalar::make_int(1)},
                  .properties = {{PropertyId(), Scalar::make_int(1)}}},
                 records);
-  queue.add_batch(ServerId(1),
+  queue.add_batch({ServerId(1)},
                   {.timeout = 1s, .stream = "s", .last_position = 1, .records = records}, {});
   set_promoted_property(ReplicatedProperty{});
   EXPECT_THAT(admit_batches(500), IsEmpty());

@@ -67,7 +67,7 @@ TEST(WindowBudgetTest, UncommittedBatchesCountAndAFullWindowIsNeverThrottled) {
   BatchQueue queue(state, settings, metadata);
   const auto is_admitted = [&](const std::string& stream, std::uint64_t event_count) {
     const std::uint64_t position = queue.get_position(stream);
-    queue.add_batch(ServerId(1),
+    queue.add_batch({ServerId(1)},
                     {.timeout = 1s,
                      .stream = stream,
                      .previous_position = position,

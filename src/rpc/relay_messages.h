@@ -1,0 +1,51 @@
+// How a gateway reaches the sequencer leader through a follower, the relay. From cluster version 4
+// on.
+//
+// The gateway sends RelayedRequest to the relay, which forwards it unchanged. The leader answers
+// with RelayedReply, whose `reply` the relay sends to the gateway as a plain message. The relay
+// keeps no state, so the gateway repeats lost requests as it does on the direct link.
+#pragma once
+
+#include <optional>
+
+#include "rpc/gateway_messages.h"
+#include "rpc/messenger.h"
+
+namespace epochgraph {
+
+// Maps the types 71 to 75 to the types 86 to 90.
+inline constexpr MessageType kRelayedTypeOffset = 15;
+
+// `Request` is SubmitBatch, SubmitCommand or FreshnessProbe.
+template <typename Request>
+struct RelayedRequest {
+  static constexpr MessageType kType = Request::kType + kRelayedTypeOffset;
+  ServerId gateway;
+  // A member in another term answers as a non-leader does, so a copy that a relay has delayed never
+  // reaches a later leader.
+  std::uint64_t term = 0;
+  Request request;  // Last, because it may end with a TrailingField.
+};
+
+// `Reply` is SubmitReply or FreshnessReply.
+template <typename Reply>
+struct RelayedReply {
+  static constexpr MessageType kType = Reply::kType + kRelayedTypeOffset;
+  ServerId gateway;
+  Reply reply;  // Last, because it may end with a TrailingField.
+};
+
+// The route by which a request arrived, which its reply takes too.
+struct GatewayRoute {
+  ServerId gateway;
+  std::optional<ServerId> relay;
+  auto operator<=>(const GatewayRoute&) const = default;
+};
+
+template <typename Reply>
+void send_to_gateway(Messenger& messenger, const GatewayRoute& route, Reply reply) {
+  if (!route.relay) return messenger.send_message(route.gateway, reply);
+  messenger.send_message(*route.relay, RelayedReply<Reply>{route.gateway, std::move(reply)});
+}
+
+}  // namespace epochgraph
