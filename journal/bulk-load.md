@@ -62,3 +62,5 @@ peer although it had all runs. The empty replica now stays until it is replaced.
   checkpoint loses its disk, the cluster must be created again.
 - The machines showed staleness spikes of 100 to 800 ms for 50 s after the load. The last checkpoints and the removal of the run
   files fall in that time; the cause was not isolated.
+
+The measurements above are of commit 25a88fa. [bulk-load-invariants.md](bulk-load-invariants.md) has the later changes.
