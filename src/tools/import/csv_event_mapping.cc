@@ -48,7 +48,8 @@ CsvEventMapping::CsvEventMapping(const ImportSource& source, const Schema& schem
   check_titles(file_start.substr(0, header_.get_offset()));
 }
 
-// A title has one value where the file has several columns, or is no valid row.
+// A title lacks a valid node id, or has a single text where the file has several columns. An
+// invalid property does not make a row a title: it would be an error below the header.
 void CsvEventMapping::check_titles(std::string_view text) {
   const bool has_several_columns =
       std::ranges::count_if(header_.get_columns(),
@@ -59,19 +60,26 @@ void CsvEventMapping::check_titles(std::string_view text) {
        offset = parser.get_offset()) {
     has_numeric_title_ |= has_numeric_value(cells);
     const std::size_t value_count = cells.size() - std::ranges::count_if(cells, is_blank_cell);
-    if (options_.skips_titles || value_count <= (has_several_columns ? 1U : 0U) ||
-        cells.front().text == "sep=")
+    const bool is_single_text = value_count == 1 && !has_numeric_value(cells);
+    if (options_.skips_titles || (has_several_columns && is_single_text) ||
+        cells.front().text == "sep=" || !has_valid_node_ids(cells))
       continue;
-    DerivedEdgeKey key("");
-    std::string event;
-    std::size_t column_index = 0;
-    if (!append_event(cells, key, event, column_index)) continue;
     header_.throw_at(
         1 + count_line_breaks(text.substr(0, offset)), std::nullopt,
-        fmt::format("the row is valid data, but precedes the header in line {}; pass --skip-titles "
+        fmt::format("the row has valid ids, but precedes the header in line {}; pass --skip-titles "
                     "if it is a title, or --no-header if the file has no header",
                     1 + count_line_breaks(text)));
   }
+}
+
+bool CsvEventMapping::has_valid_node_ids(const std::vector<CsvCell>& cells) const {
+  std::size_t column_index = 0;
+  if (is_empty_record(cells) || !check_cells(cells, column_index)) return false;
+  return std::ranges::all_of(
+      std::span(fields_).first(header_.get_source().is_edge_file() ? 2 : 1),
+      [&](const EventField& field) {
+        return static_cast<bool>(parse_field(field, cells[*field.column_index]));
+      });
 }
 
 void CsvEventMapping::plan_event_fields() {

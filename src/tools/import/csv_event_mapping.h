@@ -63,6 +63,8 @@ class CsvEventMapping {
   void plan_id_fields();
   CsvValueFormat select_value_format(std::size_t column_index) const;
   void check_titles(std::string_view text);
+  // False also if `cells` do not fit the header's columns.
+  bool has_valid_node_ids(const std::vector<CsvCell>& cells) const;
   Status check_suspect_text(const CsvCell& cell, bool is_id) const;
   // Whether a column of numbers or timestamps has a valid value, which a header's name is not.
   bool has_numeric_value(const std::vector<CsvCell>& cells) const;

@@ -23,8 +23,9 @@ void DerivedEdgeKey::set_endpoints(const Scalar& from_id, const Scalar& to_id) {
 }
 
 // The encoding omits the type, so that the text 17 of a skipped column equals the int 17.
+// The empty string equals null, because a writer that quotes every cell writes null as `""`.
 void DerivedEdgeKey::add_value(const Scalar& value) {
-  if (value.is_null()) {
+  if (value.is_null() || (value.type == ScalarType::kString && value.text.empty())) {
     encoded_values_ += '-';
   } else if (value.type == ScalarType::kString) {
     append_text(value.text, encoded_values_);

@@ -257,7 +257,7 @@ TEST_F(ImportFilesTest, WordInPlaceOfAnIntIdShowsAHeader) {
 }
 
 TEST_F(ImportFilesTest, ValidRowsAboveTheHeaderAreRefused) {
-  for (const char* text : {"NL\nID\nUS\n", "a,x\nid,full_name\nz,y\n"}) {
+  for (const char* text : {"NL\nID\nUS\n", "a,x\nid,full_name\nz,y\n", "a,1x\nid,limit\nz,1\n"}) {
     options_.skips_titles = false;
     EXPECT_THAT(convert_nodes(text), testing::ContainsRegex("line 1: .* line 2; .* --skip-titles"));
     options_.skips_titles = true;

@@ -55,6 +55,27 @@ TEST_F(ImportPropertiesTest, DerivedIdsKeepTheirValues) {
                      HasSubstr(R"("id":"6065872574783489873")")));
 }
 
+TEST_F(ImportPropertiesTest, QuotesAroundAnEmptyCellDoNotChangeADerivedId) {
+  options_.id_columns = {{"", {"batch", "reference"}}};
+  const std::string expected =
+      convert_files({write_transfers("a.csv", "from,to,batch,reference\na,b,7,\n")});
+  ASSERT_THAT(expected, HasSubstr("upsert_edge"));
+  EXPECT_EQ(convert_files({write_transfers("b.csv", "from,to,batch,reference\na,b,\"7\",\"\"\n")}),
+            expected);
+}
+
+TEST_F(ImportPropertiesTest, SortedFileLosesNoRowAboveItsHeader) {
+  EXPECT_THAT(convert_files({write_transfers("a.csv", "a,b,1,2027-01-06\nfrom,to,id,at\n")}),
+              HasSubstr("--skip-titles"));
+  const Schema schema = *parse_schema_json(
+      R"({"nodes": {"Account": {"id": "int", "props": {"name": "string"}}}, "edges": {}})");
+  const auto convert_accounts = [&](std::string_view text) {
+    return convert_to_events({{directory_.write_file("b.csv", text), "Account"}}, schema, options_);
+  };
+  EXPECT_THAT(convert_accounts("1,\nid,name\n"), HasSubstr("--skip-titles"));
+  EXPECT_THAT(convert_accounts("Exported,May\nid,name\n1,\n"), HasSubstr("upsert_node"));
+}
+
 TEST_F(ImportPropertiesTest, RowsHaveEqualIdsExactlyIfTheirKeysAreEqual) {
   using Key = std::tuple<std::string, std::string, std::size_t, std::size_t>;
   const std::vector<std::vector<std::string>> amount_spellings{
