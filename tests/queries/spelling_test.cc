@@ -47,6 +47,15 @@ constexpr Spelling kSpellings[] = {
     {kQuantifierPushdown, 30,
      "MATCH (:Card {id: 'c1'})(()-[:LINKED]->(b)-[:LINKED]->()){1,200}(c) WHERE none(n IN b WHERE "
      "n.region = 6) RETURN c.id"},
+    {kQuantifierPushdown, 30,
+     "MATCH p = (:Card {id: 'c1'})-[:LINKED*..200]->(c) WHERE all(n IN nodes(p)[1..-1] WHERE 1 < "
+     "n.region < 6) RETURN c.id"},
+    {kQuantifierPushdown, 30,
+     "MATCH p = (:Card {id: 'c1'})-[:LINKED]->{0,200}(c) WHERE none(n IN tail(nodes(p)) WHERE "
+     "n.region IN [1, 6]) RETURN c.id"},
+    {kQuantifierPushdown, 30,
+     "MATCH p = (c)<-[:LINKED*..200]-(:Card {id: 'c1'}) WHERE all(n IN nodes(p)[..-1] WHERE 1 < "
+     "n.region < 6) RETURN c.id"},
     {kQuantifierPushdown, 20,
      "MATCH (:Card {id: 'c5'})(()-[p:PAID]->()<-[q:PAID]-() WHERE q.id = p.id + 1){1}(c) RETURN "
      "c.id"},

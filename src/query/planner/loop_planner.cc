@@ -42,6 +42,7 @@ class LoopPlanner {
         traversal_.needs_only_reachability && !traversal_.is_target_bound;
     const std::vector<OperatorReference> exits =
         exits_after_deduplication ? add_late_exits() : add_early_exit();
+    add_inner_node_filters();
     const OperatorReference expansion =
         step ? add_single_step(*step)
              : plan_repetition(builder_, traversal_, {node_, kept_edges_, edge_, next_node_},
@@ -63,6 +64,16 @@ class LoopPlanner {
   }
 
  private:
+  // A node that is expanded is an inner node of the path, unless it is the source.
+  void add_inner_node_filters() {
+    if (traversal_.inner_node_predicates.empty()) return;
+    const OperatorReference jump = builder_.add_operator(
+        JumpOperator{0, compare_depth(BinaryOperator::kEqual, make_int_literal(0))});
+    add_node_filters(builder_, traversal_.inner_node_predicates, node_);
+    builder_.get_action<JumpOperator>(jump).target = builder_.get_next_index();
+    builder_.get_state().location = kNoSlot;
+  }
+
   OperatorReference add_single_step(StepPlanner& step) {
     ExpandOperator& expand = step.get_operator();
     expand.is_in_loop = true;

@@ -140,7 +140,8 @@ class MatchPlanner {
 
   // The predicates of a traversal run before it has found the edge that proves its ends.
   void verify_traversal_reads(MatchProgress& progress, const Traversal& traversal) {
-    for (const auto* predicates : {&traversal.edge_predicates, &traversal.node_predicates}) {
+    for (const auto* predicates : {&traversal.edge_predicates, &traversal.node_predicates,
+                                   &traversal.inner_node_predicates}) {
       for (const ElementPredicate& entry : *predicates) {
         progress.verify_read_nodes(builder_, *entry.predicate);
       }

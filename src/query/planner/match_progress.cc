@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "cypher/functions/function_tables.h"
 #include "query/optimizer/window_predicate.h"
 #include "query/planner/expression_planner.h"
 
@@ -12,6 +13,22 @@ namespace {
 bool is_path_function(const Expression& list, const PathPattern& path,
                       std::string_view function_name) {
   return path.path_variable && is_call_on_variable(list, function_name, *path.path_variable);
+}
+
+// True for nodes(path variable) without its first node, its last node or both.
+bool is_inner_node_slice(const Expression& list, const PathPattern& path) {
+  if (list.kind != ExpressionKind::kFunction || list.operands.empty() ||
+      !is_path_function(list.operands[0], path, "nodes")) {
+    return false;
+  }
+  const auto is_bound_in = [&](std::size_t index, std::initializer_list<std::int64_t> values) {
+    const Expression& bound = list.operands[index];
+    return bound.kind == ExpressionKind::kLiteral && bound.literal.is_int() &&
+           std::ranges::count(values, bound.literal.get_int()) > 0;
+  };
+  return list.function->name == "tail" ||
+         (list.function->name == kSliceFunction && is_bound_in(1, {0, 1}) &&
+          is_bound_in(2, {-1, INT64_MAX}));
 }
 
 void add_conjuncts(const ElementPredicate& entry, std::vector<ElementPredicate>& predicates) {
@@ -179,6 +196,10 @@ std::uint32_t MatchProgress::push_down_predicates(Traversal& traversal,
       add_conjuncts(entry, traversal.group_predicates[group.singleton.value]);
       ++removed_count;
       return true;
+    }
+    if (is_inner_node_slice(list, *link.path)) {
+      add_conjuncts(entry, traversal.inner_node_predicates);
+      return false;
     }
     const bool is_own_list = is_variable(list, link.edge->variable);
     const bool tests_nodes = is_path_function(list, *link.path, "nodes");

@@ -46,6 +46,8 @@ struct Traversal {
   std::vector<ElementPredicate> node_predicates;  // For a variable length.
   std::vector<const Link*> overlapping_links;     // Earlier links that may match the same edge.
   // For a variable length:
+  // These prune at the nodes between two steps, and are tested again on the whole path.
+  std::vector<ElementPredicate> inner_node_predicates;
   std::vector<Expression> window_predicates;     // See window_predicate.h.
   std::optional<LengthComparison> length_bound;  // A predicate that sets a maximum.
   bool needs_edge_properties = true;
