@@ -128,9 +128,10 @@ bool is_duration_with_months(const Expression& expression) {
 // The types of a stored value in `type`, at any depth, that no single value is comparable with.
 std::optional<TypeSet> find_incomparable_types(const StaticType& type) {
   if (type.source.empty() || type.has_stored_key || type.types == kAnyType) return std::nullopt;
-  constexpr auto kPropertyTypes = std::to_array<TypeSet>({kNumberType, kString, kBool, kDateTime});
+  constexpr auto kScalarTypes = std::to_array<TypeSet>(
+      {kNumberType, kString, kBool, kDateTime, kLocalDateTime, kDate, kTime, kLocalTime, kDuration});
   const auto is_possible = [&](TypeSet types) { return type.types.intersects(types); };
-  if (std::ranges::count_if(kPropertyTypes, is_possible) > 1) return type.types;
+  if (std::ranges::count_if(kScalarTypes, is_possible) > 1) return type.types;
   if (!type.members) return find_incomparable_types(get_element_type(type));
   for (const auto& [key, member] : *type.members) {
     if (const std::optional<TypeSet> types = find_incomparable_types(member)) return types;
@@ -228,8 +229,9 @@ void QueryBinder::check_simple_case(Expression& expression, std::uint32_t offset
   }
   // As for `=`: only the values of both operands together can show a type error.
   const StaticType& subject_type = operands[0].type;
-  if (subject_type.source.empty() ? !tested_type.source.empty() && tested_type.types == kAnyType
-                                  : !is_checked && tested_type.source.empty()) {
+  if (subject_type.source.empty()
+          ? !tested_type.source.empty() && tested_type.types == kAnyType
+          : !is_checked && (tested_type.source.empty() || tested_type.types == kAnyType)) {
     expression.function = find_function(kComparisonChainFunction);
   }
 }
@@ -243,6 +245,14 @@ bool QueryBinder::check_comparison(BinaryOperator comparison, Expression& left, 
                       "a duration with months or years has no fixed length to compare; use days, "
                       "or compare datetimes",
                       ErrorCode::kEvaluationError);
+  }
+  // Beside an element of unknown type, the list's type does not show those of its stored elements.
+  if (comparison == BinaryOperator::kIn && right.type.types == kList && right.type.members &&
+      get_element_type(right.type).types == kAnyType) {
+    for (const auto& [index, element] : *right.type.members) {
+      if (element.source.empty() || element.types == kAnyType) continue;
+      check_compared_value(element, "a value derived from " + element.source, left, offset);
+    }
   }
   bool has_known_type = false;
   bool has_unknown_type = false;
