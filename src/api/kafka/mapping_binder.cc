@@ -79,11 +79,12 @@ void check_determinism(const Expression& expression) {
 
 }  // namespace
 
-ExpressionSyntax parse_mapping_expression(std::string_view text) {
+ParsedMappingExpression parse_mapping_expression(std::string_view text) {
   const std::string query_text = format_enclosing_query(text);
-  QuerySyntax query = Parser(query_text, kSyntaxLimits).parse_statement();
-  return std::move(
-      std::get<ProjectionSyntax>(query.branches.at(0).clauses.back()).items.at(0).expression);
+  Parser parser(query_text, kSyntaxLimits);
+  QuerySyntax query = parser.parse_statement();
+  auto& projection = std::get<ProjectionSyntax>(query.branches.at(0).clauses.back());
+  return {std::move(projection.items.at(0).expression), parser.get_extended_syntax()};
 }
 
 BoundMappingExpression bind_mapping_expression(std::string_view text, const Schema& schema) {

@@ -14,8 +14,13 @@ struct BoundMappingExpression {
   Expression expression;
 };
 
+struct ParsedMappingExpression {
+  ExpressionSyntax syntax;
+  std::string_view extended_syntax;  // See Parser::get_extended_syntax.
+};
+
 // Both throw ErrorException. A bound expression needs add_runtime_checks before it is evaluated.
-ExpressionSyntax parse_mapping_expression(std::string_view text);
+ParsedMappingExpression parse_mapping_expression(std::string_view text);
 BoundMappingExpression bind_mapping_expression(std::string_view text, const Schema& schema);
 
 }  // namespace epochgraph

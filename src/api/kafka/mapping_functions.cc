@@ -21,7 +21,10 @@ enum PathArgument : std::uint8_t { kRoot, kRootName, kFirstKey };
 // `arguments` ends with the key that is absent.
 [[noreturn]] void throw_absent_field(FunctionArguments arguments) {
   constexpr std::size_t kMaxKeyBytes = 64;
-  std::string path(arguments[kRootName].get_string());
+  const bool has_tombstone = arguments[kRootName].is_null();
+  const std::string_view root_name =
+      has_tombstone ? kMessageVariableNames[kValueVariable] : arguments[kRootName].get_string();
+  std::string path(has_tombstone ? "" : root_name);
   for (const Value& key : arguments.subspan(kFirstKey)) {
     if (key.is_string()) {
       path += fmt::format("{}{}", path.empty() ? "" : ".",
@@ -30,16 +33,17 @@ enum PathArgument : std::uint8_t { kRoot, kRootName, kFirstKey };
       path += fmt::format("[{}]", key.get_int());
     }
   }
-  if (arguments[kRoot].is_null()) {
+  if (has_tombstone || arguments[kRoot].is_null()) {
     throw_error(kFailed,
                 "the field {0} is absent, because the message has no {1}; test {1} IS NOT NULL "
                 "first",
-                path, arguments[kRootName].get_string());
+                path, root_name);
   }
   throw_error(kFailed, "the field {} is absent; if it is optional, use has() or optional()", path);
 }
 
 // The root's name is empty unless it is a message variable, whose null means that it is absent.
+// The name is null if the root may be or contain a tombstone. A field of any null is then absent.
 template <PathMode kMode>
 Value read_path(FunctionArguments arguments, const FunctionContext& context) {
   static const FunctionDefinition& kSubscript = *find_function(kSubscriptFunction);
@@ -48,10 +52,14 @@ Value read_path(FunctionArguments arguments, const FunctionContext& context) {
     return kMode == PathMode::kPresence ? Value::make_bool(false) : Value();
   };
   const Value* member = &arguments[kRoot];
-  if (member->is_null() && !arguments[kRootName].get_string().empty())
-    return handle_absent_key(kFirstKey);
   Value storage;
-  for (std::size_t index = kFirstKey; index < arguments.size() && !member->is_null(); ++index) {
+  for (std::size_t index = kFirstKey; index < arguments.size(); ++index) {
+    if (member->is_null()) {
+      const Value& root_name = arguments[kRootName];
+      if (root_name.is_null() || (index == kFirstKey && !root_name.get_string().empty()))
+        return handle_absent_key(index);
+      break;
+    }
     const Value& key = arguments[index];
     if (member->is_map() && key.is_string()) {
       member = member->find_entry(key.get_string());
@@ -179,15 +187,36 @@ bool is_table_lookup(const Expression& expression) {
   return kind == ExpressionKind::kLiteral || kind == ExpressionKind::kMap;
 }
 
+// Returns a use of the variable `value` that passes the whole message on, as the argument of
+// coalesce() does, or nullptr.
+const Expression* find_forwarded_value(const Expression& expression) {
+  if (is_message_variable(expression))
+    return expression.variable.value == kValueVariable ? &expression : nullptr;
+  const bool inspects_subject =
+      is_member_access(expression) || expression.kind == ExpressionKind::kUnary;
+  for (const Expression& operand : expression.operands) {
+    if (inspects_subject && is_message_variable(operand)) continue;
+    if (const Expression* variable = find_forwarded_value(operand)) return variable;
+  }
+  return nullptr;
+}
+
+// The argument is `value`. Returns the name of a computed root for read_path.
+Value get_computed_root_name(FunctionArguments arguments, const FunctionContext&) {
+  return arguments[0].is_null() ? Value() : Value::make_string("");
+}
+
 struct CheckInserter {
   bool checks_time_units = true;
+  // See find_forwarded_value. If set, a computed root may be or contain a tombstone.
+  std::optional<Expression> forwarded_value;
   bool checks_comparisons = true;
 
   void add_checks(Expression& expression) const {
     std::vector<Expression>& operands = expression.operands;
     if (is_call_of(expression, kUncheckedFunction)) {
       expression = Expression(std::move(operands[0]));
-      CheckInserter{checks_time_units, false}.add_checks(expression);
+      CheckInserter{checks_time_units, forwarded_value, false}.add_checks(expression);
     } else if (is_call_of(expression, kHasFunction) || is_call_of(expression, kOptionalFunction)) {
       if (!is_member_access(operands[0])) {
         throw_error(ErrorCode::kInvalidRequest,
@@ -222,12 +251,20 @@ struct CheckInserter {
                              : std::move(root->operands[1]));
       root = root->operands.data();
     } while (is_member_access(*root) && (kMode != PathMode::kRequired || !is_table_lookup(*root)));
-    operands.push_back(make_literal_expression(Value::make_string(
-        is_message_variable(*root) ? kMessageVariableNames[root->variable.value] : "")));
+    operands.push_back(make_root_name(*root));
     operands.push_back(std::move(*root));
     std::ranges::reverse(operands);
     for (Expression& operand : operands) add_checks(operand);
     return make_check_call<read_path<kMode>>(type, std::move(operands));
+  }
+
+  Expression make_root_name(const Expression& root) const {
+    if (forwarded_value && !is_message_variable(root)) {
+      return make_check_call<get_computed_root_name>({.types = ValueType::kString},
+                                                     {*forwarded_value});
+    }
+    return make_literal_expression(Value::make_string(
+        is_message_variable(root) ? kMessageVariableNames[root.variable.value] : ""));
   }
 
   void check_call(Expression& call) const {
@@ -282,7 +319,10 @@ bool is_member_access(const Expression& expression) {
 }
 
 void add_runtime_checks(Expression& expression, bool checks_time_units) {
-  CheckInserter{checks_time_units}.add_checks(expression);
+  CheckInserter inserter{checks_time_units};
+  if (const Expression* variable = find_forwarded_value(expression))
+    inserter.forwarded_value = *variable;
+  inserter.add_checks(expression);
 }
 
 void check_time_unit(TimestampMs timestamp) {

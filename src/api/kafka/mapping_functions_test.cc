@@ -51,6 +51,35 @@ TEST_F(MessageMapperTest, FieldsOfATombstoneAreAbsent) {
   EXPECT_EQ(test_condition("value IS NULL OR value.op = 'd'", {}), "matched");
 }
 
+TEST_F(MessageMapperTest, FieldsOfAForwardedTombstoneAreAbsent) {
+  for (const char* expression :
+       {"coalesce(optional(value.payload), value).a", "[v IN [value] | v.a][0]", "{v: value}.v.a",
+        "(CASE WHEN has(value.payload) THEN value.payload ELSE value END).a", "value {.*}.a",
+        "properties(value)['a']", "[value][0].a"}) {
+    EXPECT_THAT(evaluate_text(expression), HasSubstr("is absent")) << expression;
+    EXPECT_EQ(evaluate_text(expression, kMessage), "null") << expression;
+  }
+  EXPECT_EQ(test_condition("has(coalesce(optional(value.payload), value).a)", {}), "skipped");
+  EXPECT_EQ(evaluate_text("head(key.e).a", {R"({"e": []})", {}}), "null");
+  options_.is_legacy = true;
+  EXPECT_EQ(evaluate_text("coalesce(value.payload, value).a"), "omitted");
+  EXPECT_EQ(evaluate_text("properties(value).a"), "omitted");
+}
+
+TEST_F(MessageMapperTest, ComputedRegularExpressionCostsStepsEvenIfCached) {
+  const SourceMessage message{{}, R"({"small": "b.*", "large": "b{1000}"})"};
+  for (const char* function : {"", "unchecked"}) {
+    const auto match_repeatedly = [&](std::string_view pattern) {
+      return test_condition(
+          fmt::format("any(i IN range(1, 200) WHERE {}(toString(i) =~ {}))", function, pattern),
+          message);
+    };
+    EXPECT_THAT(match_repeatedly("value.large"), HasSubstr("limits of a mapping"));
+    EXPECT_EQ(match_repeatedly("value.small"), "skipped");
+    EXPECT_EQ(match_repeatedly("'b{1000}'"), "skipped");
+  }
+}
+
 TEST_F(MessageMapperTest, EveryNullRemovesAProperty) {
   for (const char* expression :
        {"value.a", "value.a.x.y", "key.a", "null", "value.e[0]", "value.e[0].x", "head(value.e)",

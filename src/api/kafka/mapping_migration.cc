@@ -26,6 +26,12 @@ void refuse_new_functions(const ExpressionSyntax& expression) {
         absl::AsciiStrToLower(expression.name) == function.name)
       refuse_feature(expression.name + "()");
   }
+  if (expression.kind == SyntaxKind::kFunction && expression.operands.size() == 2 &&
+      absl::AsciiStrToLower(expression.name) == "split" &&
+      (expression.operands[1].kind == SyntaxKind::kList ||
+       expression.operands[1].literal.is_list())) {
+    refuse_feature("split() with a list of delimiters");
+  }
   std::ranges::for_each(expression.operands, refuse_new_functions);
 }
 
@@ -51,9 +57,10 @@ class MappingMigrator {
     if (json.get(text) != simdjson::SUCCESS) return nullptr;
     auto entry = expressions_.find(text);
     if (entry == expressions_.end()) {
-      Result<ExpressionSyntax> syntax = catch_error([&] { return parse_mapping_expression(text); });
-      if (!syntax) return nullptr;
-      entry = expressions_.emplace(text, *std::move(syntax)).first;
+      auto parsed = catch_error([&] { return parse_mapping_expression(text); });
+      if (!parsed) return nullptr;
+      if (!parsed->extended_syntax.empty()) refuse_feature(parsed->extended_syntax);
+      entry = expressions_.emplace(text, std::move(parsed->syntax)).first;
     }
     return &entry->second;
   }

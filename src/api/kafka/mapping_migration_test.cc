@@ -49,6 +49,10 @@ TEST_F(MappingMigrationTest, PreservesLiteralsNamesAndPrecedence) {
 TEST_F(MappingMigrationTest, RefusesWhatTheLegacyLanguageLacks) {
   for (const char* field :
        {R"j("when": "HAS(value.a)")j", R"j("when": "NOT optional(value.a)")j",
+        R"("when": "CASE value.a WHEN 1, 2 THEN true END")",
+        R"("when": "CASE value.a.b WHEN > 1 THEN true END")",
+        R"("when": "trim(LEADING '0' FROM key) = '1'")", R"("when": "value IS Card")",
+        R"j("when": "'a' IN split(key, [',', ';'])")j", R"j("when": "isEmpty(ALL key)")j",
         R"("props": {"email": {"when": true, "value": "key"}})", R"("if_exists": true)"}) {
     EXPECT_THAT(
         map_message(fmt::format(R"({{"op":"upsert_node","label":"Account","id":1,{}}})", field)),

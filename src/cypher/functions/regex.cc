@@ -181,6 +181,11 @@ void prepare_regex_match(std::string_view text, std::string_view pattern, bool i
   charge_work(product / kMatchProductPerUnit);
 }
 
+std::size_t measure_regex_compilation(std::string_view pattern) {
+  const CompiledRegex& regex = compile_regex(pattern, false, [](WorkBudget /*cost*/) {});
+  return regex.matcher->ProgramSize() + estimate_parsing_work(pattern) / kInstructionCost;
+}
+
 bool match_regex(std::string_view text, std::string_view pattern) {
   const CompiledRegex& regex = compile_regex(pattern, false, [](WorkBudget /*cost*/) {});
   if (exceeds_limits(text, regex.limits)) {

@@ -30,4 +30,7 @@ bool match_regex(std::string_view text, std::string_view pattern);
 void prepare_regex_match(std::string_view text, std::string_view pattern, bool is_on_event_loop,
                          absl::FunctionRef<void(WorkBudget)> charge_work);
 
+// The cost of compiling `pattern`, in instructions. It is the same whether or not a cache has it.
+std::size_t measure_regex_compilation(std::string_view pattern);
+
 }  // namespace epochgraph

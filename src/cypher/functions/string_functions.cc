@@ -128,6 +128,7 @@ Value split_at_any(std::string_view text, std::span<const Value> delimiter_value
   std::vector<std::string_view> delimiters;
   std::size_t delimiter_bytes = 0;
   for (const Value& delimiter : delimiter_values) {
+    if (delimiter.is_null()) return {};
     if (!delimiter.is_string()) {
       throw_error(ErrorCode::kEvaluationError,
                   "type error: a delimiter of split() must be STRING, but is {}",
@@ -142,7 +143,7 @@ Value split_at_any(std::string_view text, std::span<const Value> delimiter_value
                 delimiter_bytes, kMaxDelimiterBytes);
   }
   context.check_loop_time(text.size() * delimiters.size());
-  const bool separates_characters = delimiters.size() < delimiter_values.size();
+  const bool separates_characters = !text.empty() && delimiters.size() < delimiter_values.size();
   std::vector<Value> parts;
   const auto add_part = [&](std::string_view part) {
     if (parts.size() == parts.capacity())

@@ -53,12 +53,28 @@ bool is_at_operand(const TokenCursor& cursor, std::size_t distance) {
       kInfixKeywords, [&](std::string_view keyword) { return cursor.is_at(keyword, distance); });
 }
 
+// False at a variable named all, and at the quantifier `all(x IN list WHERE ...)`.
+bool is_at_all_keyword(const TokenCursor& cursor) {
+  return cursor.is_at("ALL") &&
+         (is_at_operand(cursor, 1) || (cursor.is_at("(", 1) && !cursor.is_at("IN", 3)));
+}
+
+// True at a token that ends an operand, so that no variable can follow it.
+bool is_at_operand_end(const TokenCursor& cursor, std::size_t distance) {
+  if (cursor.peek_token(distance).kind == TokenKind::kSymbol)
+    return cursor.is_at(")", distance) || cursor.is_at("]", distance);
+  return cursor.is_at("END", distance) ||
+         (is_at_operand(cursor, distance) && !cursor.is_at("CASE", distance) &&
+          !cursor.is_at("NOT", distance) && !cursor.is_at("WITH", distance));
+}
+
 // Searches the rest of the current parentheses, outside nested brackets.
 bool has_from_keyword(const TokenCursor& cursor) {
   for (std::size_t distance = 0;
        !cursor.is_at(")", distance) && cursor.peek_token(distance).kind != TokenKind::kEnd;) {
     if (cursor.is_at("FROM", distance) &&
-        (is_at_operand(cursor, distance + 1) || cursor.is_at("(", distance + 1))) {
+        (is_at_operand(cursor, distance + 1) || cursor.is_at("(", distance + 1) ||
+         (distance > 0 && is_at_operand_end(cursor, distance - 1)))) {
       return true;
     }
     const bool is_bracket =
@@ -141,7 +157,10 @@ ExpressionSyntax Parser::parse_call() {
   if (call.name.starts_with('<'))
     cursor_.fail_at(call.offset, "a function name cannot start with <");
   call.is_distinct = cursor_.accept_token("DISTINCT");
-  if (!call.is_distinct && cursor_.is_at("ALL") && is_at_operand(cursor_, 1)) cursor_.take_token();
+  if (!call.is_distinct && is_at_all_keyword(cursor_)) {
+    extended_syntax_ = "ALL before an argument";
+    cursor_.take_token();
+  }
   call.has_star = cursor_.accept_token("*");
   if (are_equal_ignoring_case(call.name, "trim") && has_from_keyword(cursor_)) {
     parse_trim_arguments(call);
@@ -156,6 +175,7 @@ ExpressionSyntax Parser::parse_call() {
 
 // trim([LEADING | TRAILING | BOTH] [characters] FROM text)
 void Parser::parse_trim_arguments(ExpressionSyntax& call) {
+  extended_syntax_ = "trim() with FROM";
   call.name = "btrim";
   if (cursor_.accept_token("LEADING")) {
     call.name = "ltrim";

@@ -60,6 +60,7 @@ ExpressionSyntax Parser::parse_simple_case(std::uint32_t offset) {
     cursor_.expect_token("THEN");
     results.push_back(parse_expression());
   } while (cursor_.accept_token("WHEN"));
+  if (is_extended) extended_syntax_ = "a WHEN with a comparison or several values";
 
   for (auto& alternatives : tests) {
     ExpressionSyntax disjunction{.kind = SyntaxKind::kOr, .offset = offset};

@@ -127,6 +127,7 @@ ExpressionSyntax Parser::parse_is_test(ExpressionSyntax subject) {
   }
   if (!cursor_.is_at("NOT") && !cursor_.is_at("NULL") && !cursor_.is_at("::") &&
       !cursor_.is_at("TYPED")) {
+    extended_syntax_ = "IS before a label";
     ExpressionSyntax test = wrap_expression(SyntaxKind::kLabelTest, std::move(subject));
     test.operands.push_back(parse_label_operation(SyntaxKind::kOr));
     return finish_expression(std::move(test));

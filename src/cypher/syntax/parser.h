@@ -21,6 +21,8 @@ class Parser {
       : cursor_(text, limits.max_query_bytes), max_depth_(limits.max_expression_depth) {}
 
   QuerySyntax parse_statement();
+  // Names a form of expression in the parsed text that release 0.2.1 refuses. Empty if it has none.
+  std::string_view get_extended_syntax() const { return extended_syntax_; }
 
  private:
   enum class Precedence : std::uint8_t {
@@ -138,6 +140,7 @@ class Parser {
   std::size_t nesting_depth_ = 0;
   std::size_t clause_count_ = 0;
   std::size_t node_pattern_count_ = 0;
+  std::string_view extended_syntax_;
   // The tokens that may be the `|` of a comprehension, and so never continue a label expression.
   std::vector<std::size_t> separator_indexes_;
   absl::flat_hash_map<std::string, std::uint32_t> shape_ids_;

@@ -232,18 +232,22 @@ Value Evaluator::evaluate_binary(const PlanExpression& expression) {
     if (truth) return Value::make_bool(*truth);
   }
   count_steps((left.get_byte_size() + right.get_byte_size()) / kBytesPerStep);
-  if (expression.binary_operator == BinaryOperator::kMatchesRegex) charge_regex(left, right);
+  if (expression.binary_operator == BinaryOperator::kMatchesRegex)
+    charge_regex(left, right, expression.operands.back());
   if (expression.binary_operator == BinaryOperator::kAdd) {
     require_memory_for_value(left.get_byte_size() + right.get_byte_size());
   }
   return apply_operator(expression.binary_operator, left, right);
 }
 
-void Evaluator::charge_regex(const Value& text, const Value& pattern) {
+void Evaluator::charge_regex(const Value& text, const Value& pattern,
+                             const PlanExpression& pattern_expression) {
   if (!text.is_string() || !pattern.is_string()) return;
   prepare_regex_match(text.get_string(), pattern.get_string(),
                       context_.functions.can_move_to_worker,
                       [&](WorkBudget cost) { context_.charge_indivisible_work(cost); });
+  if (counts_string_arguments_ && pattern_expression.opcode != Opcode::kLiteral)
+    count_steps(measure_regex_compilation(pattern.get_string()));
 }
 
 Value Evaluator::evaluate_connective(const PlanExpression& expression, bool deciding_truth) {
@@ -305,7 +309,7 @@ Value Evaluator::evaluate_function(const PlanExpression& expression) {
   if (const std::size_t byte_count = count_compared_bytes(*expression.function, arguments))
     count_steps(byte_count / kBytesPerStep);
   if (expression.function->is_variadic && is_checked_regex_match(expression)) {
-    charge_regex(arguments[0], arguments[2]);
+    charge_regex(arguments[0], arguments[2], expression.operands.back());
   }
   Value result = context_.charge_comparisons(
       [&] { return call_function(*expression.function, arguments, context_.functions); });

@@ -37,7 +37,8 @@ class Evaluator {
     has_yielded_ = false;
   }
 
-  // For a caller without a deadline: a function's string arguments cost steps by their size.
+  // For a caller without a deadline: a function's string arguments, and a regular expression that
+  // is no literal, cost steps by their size.
   void enable_string_argument_steps() { counts_string_arguments_ = true; }
 
   // Evaluates a whole expression. The result is meaningless if get_miss_count() increases.
@@ -78,7 +79,8 @@ class Evaluator {
   const Value& read_list_operand(const PlanExpression& expression, Value& storage);
   Value evaluate_binary(const PlanExpression& expression);
   // Call before `text =~ pattern`.
-  void charge_regex(const Value& text, const Value& pattern);
+  void charge_regex(const Value& text, const Value& pattern,
+                    const PlanExpression& pattern_expression);
   Value evaluate_connective(const PlanExpression& expression, bool deciding_truth);
   Value evaluate_case(const PlanExpression& expression);
   Value evaluate_function(const PlanExpression& expression);
