@@ -128,8 +128,9 @@ bool is_duration_with_months(const Expression& expression) {
 // The types of a stored value in `type`, at any depth, that no single value is comparable with.
 std::optional<TypeSet> find_incomparable_types(const StaticType& type) {
   if (type.source.empty() || type.has_stored_key || type.types == kAnyType) return std::nullopt;
-  constexpr auto kScalarTypes = std::to_array<TypeSet>(
-      {kNumberType, kString, kBool, kDateTime, kLocalDateTime, kDate, kTime, kLocalTime, kDuration});
+  constexpr auto kScalarTypes =
+      std::to_array<TypeSet>({kNumberType, kString, kBool, kDateTime, kLocalDateTime, kDate, kTime,
+                              kLocalTime, kDuration});
   const auto is_possible = [&](TypeSet types) { return type.types.intersects(types); };
   if (std::ranges::count_if(kScalarTypes, is_possible) > 1) return type.types;
   if (!type.members) return find_incomparable_types(get_element_type(type));
