@@ -33,7 +33,7 @@
 - A concatenated header with unknown names, and totals under an unknown label, have the bytes of data rows, and are stored as written.
 - A single text above a header of several columns is a title. Refusing it would refuse most spreadsheet reports.
 - Two shards are two commands, so a shared `--id-from` key is an upsert.
-- Five results of the migrated mappings remove a value that 0.2.1 kept. In each, the null is explicit or the filter selects no element; no absent field is selected.
-- Where types are known only per row, `IN` accepts a list with one element of the value's type, as in 0.2.1.
+- Five results of the migrated mappings remove a value that 0.2.1 kept. In the four that were traced, the null is explicit or the filter selects no element; no absent field is selected.
+- Where types are known only per row, `IN` accepted a list with one element of the value's type, as in 0.2.1. That was fixed afterwards: it now checks each element as `=` does.
 - `sum(ALL -x)` is refused: it also reads as a subtraction from a variable named `all`.
 - `202701060930` as milliseconds is a valid time in 1976. No rule separates the two meanings in a mapping.

@@ -25,8 +25,10 @@ bool is_simple(const ExpressionSyntax& syntax) {
 }
 
 Expression make_chain_operator(BinaryOperator comparison, bool checks_operands) {
-  return make_literal_expression(Value::make_int(static_cast<int>(comparison) +
-                                                 (checks_operands ? kCheckedComparisonBit : 0)));
+  const std::int64_t check_bit =
+      comparison == BinaryOperator::kIn ? kCheckedElementsBit : kCheckedComparisonBit;
+  return make_literal_expression(
+      Value::make_int(static_cast<int>(comparison) + (checks_operands ? check_bit : 0)));
 }
 
 std::string describe_stored_value(const Expression& expression) {

@@ -162,7 +162,12 @@ Value test_comparison_chain(FunctionArguments arguments, const FunctionContext&)
   QuantifierState state(Quantifier::kAll);
   for (std::size_t index = 1; index + 1 < arguments.size(); index += 2) {
     const std::int64_t code = arguments[index].get_int();
-    const auto comparison = static_cast<BinaryOperator>(code & ~kCheckedComparisonBit);
+    const auto comparison =
+        static_cast<BinaryOperator>(code & ~(kCheckedComparisonBit | kCheckedElementsBit));
+    if ((code & kCheckedElementsBit) != 0 && arguments[index + 1].is_list()) {
+      for (const Value& element : arguments[index + 1].get_elements())
+        check_comparable_operands(BinaryOperator::kEqual, arguments[index - 1], element);
+    }
     if ((code & kCheckedComparisonBit) != 0)
       check_comparable_operands(comparison, arguments[index - 1], arguments[index + 1]);
     state.add_result(

@@ -27,6 +27,8 @@ inline constexpr std::string_view kConcatenateFunction = "<concatenate>";  // a 
 inline constexpr std::string_view kComparisonChainFunction = "<chain>";
 // Added to an operator of the chain whose operands must pass check_comparable_operands.
 inline constexpr std::int64_t kCheckedComparisonBit = 0x100;
+// Added to an IN instead, if each element must pass that check as an operand of `=`.
+inline constexpr std::int64_t kCheckedElementsBit = 0x200;
 // (value, description): the value, unless it is a float.
 inline constexpr std::string_view kRejectFloatFunction = "<no_float>";
 // nullIf(), for arguments that must pass check_comparable_operands.
