@@ -19,4 +19,4 @@ pairs five sequencers in half of its runs and erases a whole domain. With the do
 record weakened, which the simulation does not use), 2 of 1,500 seeds fail; with it, none.
 
 **Cost.** Five members in three domains need all five after a reboot of all, not four. Three members on two
-hosts stop writing while the lone member is down.
+hosts stop writing while the lone member is down. The generator therefore plans [six voters](six-voters.md) for three domains.

@@ -131,7 +131,7 @@ TEST(ClusterLayoutTest, DeploymentHasOneServerPerHostAndFewReplicaSets) {
       text += fmt::format("h{} z{}\n", index, index % 3);
     const ClusterConfig config =
         get_or_throw(plan_deployment({.partition_count = 60}, *parse_host_list(text)));
-    EXPECT_EQ(config.nodes.size(), 5 + host_count + 1);
+    EXPECT_EQ(config.nodes.size(), 6 + host_count + 1);
     for (const NodeConfig& node : config.nodes)
       EXPECT_NE(node.server.is_gateway, node.server.is_sequencer);
     std::set<std::vector<ServerId>> replica_sets;
@@ -169,6 +169,31 @@ TEST(ClusterLayoutTest, SpreadsReplicasAndSequencersOverFailureDomains) {
   for (const char* text : {"", "h:22", "h\nh", "h zone database", "h storage", "Host,Zone\nh,z"})
     EXPECT_FALSE(parse_host_list(text)) << text;
   EXPECT_EQ(parse_host_list("h1\rh2\r\nh3\n")->size(), 3);
+}
+
+TEST(ClusterLayoutTest, PlansSixSequencersForThreeOrFourDomains) {
+  // `zones` has one letter for each host. Returns one sorted letter for each sequencer.
+  const auto plan_sequencer_zones = [](std::string_view zones, std::uint32_t partition_count) {
+    std::string text;
+    for (std::size_t index = 0; index < zones.size(); ++index)
+      text += fmt::format("h{} {}\n", index, zones[index]);
+    const ClusterConfig config = get_or_throw(plan_deployment(
+        {.partition_count = partition_count}, *parse_host_list(text + "edge dmz gateway")));
+    std::string sequencer_zones;
+    for (const NodeConfig& node : config.nodes) {
+      if (node.server.is_sequencer) sequencer_zones += node.server.failure_domain;
+    }
+    std::ranges::sort(sequencer_zones);
+    return sequencer_zones;
+  };
+  for (const char* zones : {"aabbcc", "abcabcabc", "aabbc", "aaaabbcc"}) {
+    EXPECT_EQ(plan_sequencer_zones(zones, 4), "aabbcc") << zones;
+    EXPECT_EQ(plan_sequencer_zones(zones, 24), "aabbcc") << zones;
+  }
+  EXPECT_EQ(plan_sequencer_zones("abccdd", 24), "abccdd");
+  EXPECT_EQ(plan_sequencer_zones("aabc", 24), "abc");
+  EXPECT_EQ(plan_sequencer_zones("aabcde", 24), "abcde");
+  EXPECT_EQ(plan_sequencer_zones("aabcde", 4), "abc");
 }
 
 TEST(DataDirectoryTest, RefusesAnotherNodeClusterPlacementOrVersion) {

@@ -131,11 +131,19 @@ std::uint32_t get_count_or(std::uint32_t count, std::uint32_t default_count) {
   return count != 0 ? count : default_count;
 }
 
-// Two sequencers on one host fail together, so five on fewer hosts are no more available than
-// three.
-bool has_five_sequencer_hosts(const std::vector<HostDescriptor>& hosts) {
-  return std::ranges::count_if(hosts, &HostDescriptor::runs_sequencers) >= 5 ||
-         hosts.front().failure_domain.empty();
+std::uint32_t choose_sequencer_count(const std::vector<HostDescriptor>& hosts,
+                                     std::uint32_t partition_count) {
+  // Two sequencers on one host fail together, so five on fewer hosts are no more available than
+  // three.
+  const bool is_local = hosts.front().failure_domain.empty();
+  if (!is_local && std::ranges::count_if(hosts, &HostDescriptor::runs_sequencers) < 5) return 3;
+  std::set<std::string_view> domains;
+  for (const HostDescriptor& host : hosts) {
+    if (host.runs_sequencers) domains.insert(host.failure_domain);
+  }
+  // Of five, two would share a domain, and a reboot could then need all five (raft/quorum.h).
+  if (domains.size() == 3 || domains.size() == 4) return 6;
+  return partition_count >= kMinPartitionsForFiveSequencers ? 5 : 3;
 }
 
 // If every partition has a replica in every failure domain, each server of a domain gets a range of
@@ -174,7 +182,7 @@ void add_layout_options(CLI::App& command, LayoutOptions& options) {
   add_count("--storage-nodes", options.storage_node_count, kMaxPartitionCount * kMaxReplicaCount,
             "Storage processes (default: one per host; locally one per replica)");
   add_count("--sequencers", options.sequencer_count, kMaxSequencerCount,
-            "Sequencers (default 3; 5 from 20 partitions on 5 hosts)");
+            "Sequencers (default 3; from 5 hosts: 6 in 3 or 4 zones, else 5 from 20 partitions)");
   add_count("--gateways", options.gateway_count, kMaxGatewayCount,
             "Gateways (default: one per host; locally by partitions and cores, at least 2)");
   command.add_flag("--colocate-gateways", options.are_gateways_colocated,
@@ -196,11 +204,7 @@ Result<ClusterConfig> plan_cluster(const LayoutOptions& options,
     randombytes_buf(config.id_hash_key.data(), config.id_hash_key.size());
     get_or_throw(parse_setting_assignments(options.setting_assignments, config.settings));
 
-    const std::uint32_t sequencer_count =
-        options.partition_count >= kMinPartitionsForFiveSequencers &&
-                has_five_sequencer_hosts(hosts)
-            ? 5
-            : 3;
+    const std::uint32_t sequencer_count = choose_sequencer_count(hosts, options.partition_count);
     const std::uint32_t gateway_count =
         get_count_or(options.gateway_count,
                      std::max(2U, std::min(options.partition_count / kPartitionsPerGateway,

@@ -30,7 +30,7 @@ struct LayoutOptions {
   std::uint32_t partition_count = 4;
   std::uint32_t replica_count = 3;
   std::uint32_t storage_node_count = 0;  // One per replica.
-  std::uint32_t sequencer_count = 0;     // 3, or 5 from 20 partitions up.
+  std::uint32_t sequencer_count = 0;     // 3, 5 or 6, by hosts, domains and partitions.
   std::uint32_t gateway_count = 0;       // One per 2 partitions up to a limit, at least 2.
   // With an explicit `gateway_count`, and in a local cluster, gateways are otherwise processes of
   // their own, so that a storage node's failure ends no client connection. Turn it on if CPU is the

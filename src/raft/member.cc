@@ -261,6 +261,8 @@ void Member::adopt_term(Term term) {
 void Member::update_followers() {
   std::vector<ServerId> followers = log_.get_voters();
   followers.insert(followers.end(), learners_.begin(), learners_.end());
+  std::ranges::copy(members_.get_previous_voters(log_, commit_index_),
+                    std::back_inserter(followers));
   std::erase(followers, self_.member);
   get_replicator().set_followers(followers, now_);
 }

@@ -120,6 +120,14 @@ class Member {
     members_.failure_domains = std::move(domains);
   }
   const FailureDomains& get_quorum_domains() const { return members_.get_quorum_domains(); }
+  // See MemberTable for both.
+  void allow_five_of_six() { members_.allows_five_of_six = true; }
+  void record_proven_commit_index(LogIndex index) {
+    members_.proven_commit_index = std::max(members_.proven_commit_index, index);
+  }
+  bool has_quorum(absl::FunctionRef<Support(ServerId)> get_support) const {
+    return members_.has_quorum(log_, commit_index_, get_support);
+  }
   void set_configured_members(std::vector<ServerId> members) {
     members_.configured_members = std::move(members);
   }

@@ -78,6 +78,9 @@ void Member::start_campaign(bool is_pre_vote) {
   std::vector<ServerId> receivers =
       is_pre_vote ? list_required_non_voters() : std::vector<ServerId>();
   std::ranges::copy(log_.get_voters(), std::back_inserter(receivers));
+  for (const ServerId voter : members_.get_previous_voters(log_, commit_index_)) {
+    if (std::ranges::count(receivers, voter) == 0) receivers.push_back(voter);
+  }
   for (const ServerId voter : receivers) {
     if (voter == self_.member) continue;
     send_message(voter, VoteRequest{{hard_state_.term, self_.nonce},
@@ -107,8 +110,7 @@ bool Member::has_won_campaign() {
   std::map<ServerId, Support>& votes = campaign_->votes;
   // The candidate's own vote arrives once its term is durable.
   if (votes[self_.member] == Support::kNone ||
-      !has_quorum(log_.get_voters(), members_.get_quorum_domains(),
-                  [&](ServerId member) { return votes[member]; })) {
+      !has_quorum([&](ServerId member) { return votes[member]; })) {
     return false;
   }
   const auto is_active = [&](ServerId member) { return votes[member] == Support::kActive; };

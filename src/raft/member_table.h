@@ -4,8 +4,10 @@
 #include <algorithm>
 #include <map>
 #include <optional>
+#include <span>
 #include <vector>
 
+#include "raft/log.h"
 #include "raft/messages.h"
 #include "raft/quorum.h"
 #include "raft/restart_record.h"
@@ -59,6 +61,38 @@ struct MemberTable {
     static const FailureDomains kNoDomains;
     return ignores_failure_domains ? kNoDomains : failure_domains;
   }
+
+  bool is_voter_change_committed(const Log& log, LogIndex commit_index) const {
+    return std::max(commit_index, proven_commit_index) >= log.get_last_voter_change();
+  }
+  // The voters before the last change, if they were six and the change may be uncommitted.
+  // Otherwise empty.
+  std::span<const ServerId> get_previous_voters(const Log& log, LogIndex commit_index) const {
+    // The first entry only repeats the initial voters.
+    if (is_voter_change_committed(log, std::max<LogIndex>(commit_index, 1))) return {};
+    const std::vector<ServerId>& voters = log.get_voters(log.get_last_voter_change() - 1);
+    if (voters.size() != kPairedVoterCount) return {};
+    return voters;
+  }
+  // The complete rule (journal/six-voters.md). Five of six may share only one domain with a quorum
+  // of the voters before or after a change. So they count only once the change to six is committed,
+  // and a change from six needs a majority of the six until it is committed.
+  template <typename GetSupport>
+  bool has_quorum(const Log& log, LogIndex commit_index, GetSupport get_support) const {
+    const std::span<const ServerId> previous_voters = get_previous_voters(log, commit_index);
+    if (!previous_voters.empty() &&
+        2 * count_supporters(previous_voters, get_support) <= previous_voters.size()) {
+      return false;
+    }
+    return raft::has_quorum(log.get_voters(), get_quorum_domains(), get_support) ||
+           (allows_five_of_six && is_voter_change_committed(log, commit_index) &&
+            has_five_of_six(log.get_voters(), get_quorum_domains(), get_support));
+  }
+
+  // False while a member may run a release that does not count the previous voters.
+  bool allows_five_of_six = false;
+  // The log's own entries show that it is committed up to here. A reboot resets the commit index.
+  LogIndex proven_commit_index = 0;
 
   FailureDomains failure_domains;
   // Part of the operator's override, until a voter on another host is back.

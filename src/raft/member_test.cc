@@ -22,6 +22,7 @@ class RandomSchedule {
                Options{.max_message_bytes = 16, .max_in_flight_bytes = 64}) {
     group_.last_nonce = seed << 20;
     group_.keeps_restart_records = keeps_restart_records;
+    if (voter_count == kPairedVoterCount) group_.pair_failure_domains();
     for (const ServerId id : group_.ids) group_.start_server(id);
   }
 
@@ -104,11 +105,14 @@ class RandomSchedule {
 
   void append_entry(Member& leader, bool may_change_voters) {
     std::vector<ServerId> voters;
-    if (may_change_voters && leader.can_change_voters() && draw_below(20) == 0 && !old_disk_) {
+    if (may_change_voters && leader.can_change_voters() && draw_below(20) == 0 &&
+        old_disks_.empty()) {
       voters = leader.get_log().get_voters();
       const ServerId changed = group_.ids[draw_below(group_.ids.size())];
       if (std::erase(voters, changed) == 0) voters.push_back(changed);
       if (voters.size() < (has_old_disks_ ? 3U : 1U)) voters.clear();
+      // A domain of two voters must remain a minority.
+      if (!group_.failure_domains.empty() && voters.size() < 5) voters.clear();
     }
     leader.append_entry(SharedBytes(fmt::format("{};", ++last_value_)), voters);
   }
@@ -131,8 +135,11 @@ class RandomSchedule {
     }
     group_.stop_server(id);
     if (group_.keeps_restart_records && draw_below(4) == 0) server.restart_record.reset();
-    if (choice < 8 && has_old_disks_ && old_disk_.value_or(id) == id && !committed_.empty()) {
-      old_disk_ = id;
+    const bool is_loss_tolerated = std::ranges::all_of(old_disks_, [&](const auto& old_disk) {
+      return is_colocated(group_.failure_domains, &MemberLocation::domain, old_disk.first, id);
+    });
+    if (choice < 8 && has_old_disks_ && is_loss_tolerated && !committed_.empty()) {
+      old_disks_.try_emplace(id, committed_.size());
       server.disk =
           choice < 7 && saved_disks_.contains(id) ? saved_disks_[id] : group_.make_empty_disk();
     }
@@ -142,11 +149,10 @@ class RandomSchedule {
     if (!group_.servers[id].member) return;
     Member& member = *group_.servers[id].member;
     const Log& log = member.get_log();
-    if (old_disk_ == id && !member.is_recovering() &&
-        member.get_durable_index() >= old_disk_index_) {
-      old_disk_.reset();
+    if (old_disks_.contains(id) && !member.is_recovering() &&
+        member.get_durable_index() >= old_disks_.at(id)) {
+      old_disks_.erase(id);
     }
-    if (!old_disk_) old_disk_index_ = committed_.size();
     if (member.get_failure()) violation_ = *member.get_failure();
     if (const auto& [prefix, state] = group_.servers[id].disk.snapshot;
         prefix.index > 0 &&
@@ -195,8 +201,9 @@ class RandomSchedule {
   std::uint64_t reachable_mask_ = 0;
   std::deque<SentMessage> delayed_messages_;
   std::map<ServerId, TestDisk> saved_disks_;
-  std::optional<ServerId> old_disk_;  // The one member that has not yet recovered its disk.
-  LogIndex old_disk_index_ = 0;
+  // The members, all of one domain, that have not yet recovered their disks, each with the commit
+  // index at the time of its loss.
+  std::map<ServerId, LogIndex> old_disks_;
   std::uint64_t last_value_ = 0;
   std::vector<Term> committed_;
   std::map<Term, ServerId> leaders_;
@@ -281,7 +288,7 @@ TEST(RestartRecordTest, VoteSaysThatTheLogIsBehindTheRecord) {
   }
 }
 
-INSTANTIATE_TEST_SUITE_P(VoterCounts, RaftScheduleTest, testing::Values(1, 2, 3, 4, 5));
+INSTANTIATE_TEST_SUITE_P(VoterCounts, RaftScheduleTest, testing::Values(1, 2, 3, 4, 5, 6));
 
 TEST(RaftDefectTest, DetectsOrdinaryVoteAfterRollback) {
   injected_defect = Defect::kOrdinaryVoteAfterRollback;

@@ -43,12 +43,19 @@ inline bool are_colocated(const FailureDomains& domains, std::uint32_t MemberLoc
   });
 }
 
+// A group within one domain counts each host as a domain.
+inline std::uint32_t MemberLocation::* get_failure_scope(std::span<const ServerId> voters,
+                                                         const FailureDomains& domains) {
+  return are_colocated(domains, &MemberLocation::domain, voters) ? &MemberLocation::host
+                                                                 : &MemberLocation::domain;
+}
+
 // The members of one host may lose their disks at once, and so may those of one failure domain,
 // unless they are a majority. A quorum is therefore a set of voters from at least two hosts that is
 // still a majority without the recovering members of any one domain, or the set of all voters. So
 // two quorums share a member that has forgotten nothing. With one member per domain, that is a
-// majority of active members, or one more than a majority of any members. A group within one domain
-// counts each host as a domain, and a group on one host each member as a host.
+// majority of active members, or one more than a majority of any members. A group on one host
+// counts each member as a host.
 // Callers count a recovering member only if they knew its nonce before they created the campaign,
 // entry or read round. Otherwise one tally could collect several members that lost their disks
 // one after another.
@@ -69,14 +76,38 @@ bool has_quorum(std::span<const ServerId> voters, const FailureDomains& domains,
     return recovering_members.empty() || supporters.size() > majority;
   }
   if (are_colocated(domains, &MemberLocation::host, supporters)) return false;
-  const auto scope = are_colocated(domains, &MemberLocation::domain, voters)
-                         ? &MemberLocation::host
-                         : &MemberLocation::domain;
+  const auto scope = get_failure_scope(voters, domains);
   return std::ranges::all_of(recovering_members, [&](ServerId member) {
     const auto lost_count = std::ranges::count_if(recovering_members, [&](ServerId other) {
       return is_colocated(domains, scope, member, other);
     });
     return supporters.size() - static_cast<std::size_t>(lost_count) >= majority;
+  });
+}
+
+inline constexpr std::size_t kPairedVoterCount = 6;
+
+template <typename GetSupport>
+std::size_t count_supporters(std::span<const ServerId> voters, GetSupport get_support) {
+  return static_cast<std::size_t>(std::ranges::count_if(
+      voters, [&](ServerId voter) { return get_support(voter) != Support::kNone; }));
+}
+
+// Five of six voters share three members with every majority of the six. If no domain has more than
+// two voters, one of the three has forgotten nothing, even if all five are recovering. This does
+// not hold for a majority of five or seven voters; see MemberTable::has_quorum.
+template <typename GetSupport>
+bool has_five_of_six(std::span<const ServerId> voters, const FailureDomains& domains,
+                     GetSupport get_support) {
+  if (voters.size() != kPairedVoterCount ||
+      count_supporters(voters, get_support) < kPairedVoterCount - 1) {
+    return false;
+  }
+  const auto scope = get_failure_scope(voters, domains);
+  return std::ranges::all_of(voters, [&](ServerId voter) {
+    return std::ranges::count_if(voters, [&](ServerId other) {
+             return is_colocated(domains, scope, voter, other);
+           }) <= 2;
   });
 }
 

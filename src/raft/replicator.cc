@@ -165,7 +165,7 @@ void Replicator::handle_reply(ServerId sender, const SnapshotReply& reply, Monot
 template <typename Predicate>
 bool Replicator::has_quorum_with(const LeaderState& leader, bool includes_leader,
                                  Predicate predicate) const {
-  return has_quorum(log_.get_voters(), members_.get_quorum_domains(), [&](ServerId voter) {
+  return members_.has_quorum(log_, leader.commit_index, [&](ServerId voter) {
     if (voter == leader.id) return to_support(includes_leader, leader.header.is_recovering);
     const Follower& follower = followers_.at(voter);
     const bool is_recovering = counts_as_recovering(voter, follower);

@@ -91,6 +91,12 @@ struct TestGroup {
 
   TestDisk make_empty_disk() const { return {.snapshot = {.prefix = {.voters = initial_voters}}}; }
 
+  // Puts servers 1 and 2 in one failure domain, 3 and 4 in the next, and so on. Applies to later
+  // starts.
+  void pair_failure_domains() {
+    for (const ServerId id : ids) failure_domains[id] = {(id.value + 1) / 2, id.value};
+  }
+
   // A write that was not completed is lost.
   void stop_server(ServerId id) {
     servers[id].member.reset();
@@ -106,6 +112,8 @@ struct TestGroup {
     server.member =
         std::make_unique<Member>(Incarnation{id, ++last_nonce}, std::move(stored), options, now);
     server.member->set_learners(ids);
+    server.member->set_failure_domains(failure_domains);
+    server.member->allow_five_of_six();
   }
 
   void advance_time(Duration duration) {
@@ -160,6 +168,7 @@ struct TestGroup {
   Options options;
   std::vector<ServerId> ids;
   std::vector<ServerId> initial_voters;
+  FailureDomains failure_domains;
   std::map<ServerId, TestServer> servers;
   std::deque<SentMessage> messages;
   MonotonicTime now;

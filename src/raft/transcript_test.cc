@@ -6,7 +6,8 @@
 //   wait MS                  timeout ID           append ID      set-voters ID VOTER...
 //   trim ID INDEX            probe ID             status
 //   exchange ID...           Delivers messages among these servers until none is left.
-//   drop-messages            withdraw ID
+//   drop-messages            withdraw ID          prove-commit ID INDEX
+//   group VOTERS [SERVERS] paired                 Two servers share each failure domain.
 #include <absl/strings/numbers.h>
 #include <absl/strings/str_split.h>
 #include <fmt/format.h>
@@ -35,6 +36,7 @@ class TranscriptRunner {
     }
     if (name == "group") {
       group_.emplace(numbers.front().value, numbers.back().value, Options{.max_message_bytes = 4});
+      if (words.back() == "paired") group_->pair_failure_domains();
       for (const ServerId id : group_->ids) group_->start_server(id);
     } else if (name == "status") {
       return describe_group();
@@ -75,6 +77,8 @@ class TranscriptRunner {
       server.member->append_entry(SharedBytes("x"), {numbers.begin() + 1, numbers.end()});
     } else if (name == "withdraw") {
       server.member->withdraw_candidacy();
+    } else if (name == "prove-commit") {
+      server.member->record_proven_commit_index(numbers.at(1).value);
     } else if (name == "trim") {
       server.trim_log(numbers.at(1).value, "a state of several chunks");
     } else if (name == "probe") {

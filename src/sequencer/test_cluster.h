@@ -29,15 +29,22 @@ inline std::vector<std::int64_t> make_id_range(std::int64_t last_id) {
 
 class TestCluster {
  public:
+  // If `sequencer_domain_count` is not 0, sequencer N is in the failure domain "zone-M", where M is
+  // N modulo that count.
   explicit TestCluster(const ClusterShape& shape = {}, SequencerSettings initial_settings = {},
                        std::uint64_t seed = 1,
-                       ClusterVersion cluster_version = kNewestClusterVersion)
+                       ClusterVersion cluster_version = kNewestClusterVersion,
+                       std::uint32_t sequencer_domain_count = 0)
       : simulator(seed), settings(initial_settings) {
     spdlog::set_level(spdlog::level::off);
     settings.segment_bytes = 16 << 10;
     Catalog with_schema = *make_initial_catalog(shape);
     with_schema.schema.labels.push_back({.name = "Account"});
     with_schema.cluster_version = cluster_version;
+    for (ServerDescriptor& server : with_schema.topology.servers) {
+      if (server.is_sequencer && sequencer_domain_count != 0)
+        server.failure_domain = fmt::format("zone-{}", server.id.value % sequencer_domain_count);
+    }
     catalog = std::make_shared<const Catalog>(std::move(with_schema));
     for (const ServerDescriptor& server : catalog->topology.servers) add_machine(server, true);
   }

@@ -12,21 +12,32 @@
  * recovering from such a restart. A restart with an intact disk only makes a member count for less,
  * so it adds no unsafe behaviour and is left out.
  *
- * Hosts. With PAIRED, two members share each host and failure domain (2+1, or 2+2+1). Both may then
+ * Hosts. With PAIRED, two members share each host and failure domain (2+1, 2+2+1 and so on). Both may then
  * restart with old disks, at different times, and the quorum rule is that of raft/quorum.h.
  * A start that continues a restart record equals a pause. Two processes with one id are not modelled.
+ *
+ * Voters. With ADD_VOTER or REMOVE_VOTER, the entry with that number adds or removes the last member.
+ * A tally uses the voters of its campaign's log, and knows of a commit as soon as it has happened,
+ * which admits the most quorums. Both need PAIRED.
+ *
+ * Versions. With VERSION_ENTRY, the entry with that number raises the cluster version to 4. A campaign
+ * whose log lacks it may run release 0.2.1, which never counts the previous voters.
  *
  * Logs. Entries form a tree, and a log is the number of its last entry; 0 is the empty log. This is
  * faithful as long as each term has one leader, which is asserted.
  *
  * Members are anonymous: each is one packed word, and the words are kept sorted.
  *
- * Parameters: MEMBERS, CAMPAIGNS (at most 3), ENTRIES (at most 3), ROLLBACKS, PAIRED.
+ * Parameters: MEMBERS, CAMPAIGNS (at most 3), ENTRIES (at most 3), ROLLBACKS, PAIRED, ADD_VOTER,
+ * REMOVE_VOTER, VERSION_ENTRY. These reduce the search: INITIAL_LEADER (that member has won campaign 1
+ * with all votes), CANDIDATE_HOST (only its members campaign), and ERASED_HOST (only its members lose
+ * their disks, and entirely).
  * Planted defects: ORDINARY_VOTE, REJOIN_WITHOUT_COMMIT, REJOIN_WITH_OLD_ENTRY, VOTE_WITHOUT_NONCE,
- * COUNT_STALE_REQUESTS, IGNORE_DOMAINS, ONE_HOST_QUORUM.
+ * COUNT_STALE_REQUESTS, IGNORE_DOMAINS, ONE_HOST_QUORUM, FOUR_OF_SIX, IGNORE_UNCOMMITTED_CHANGE,
+ * IGNORE_PREVIOUS_VOTERS, IGNORE_VERSION.
  */
 
-#define MAJORITY (MEMBERS / 2 + 1)
+#define MAJORITY (voter_count / 2 + 1)
 
 /* Fields of a member's word, as offset and width. Campaigns and entries are numbered from 1. */
 #define TERM 0, 2
@@ -41,6 +52,7 @@
 /* Of a recovering member: later campaigns and entries began after its restart. */
 #define LAST_STALE_CAMPAIGN 22, 2
 #define LAST_STALE_ENTRY 28, 2
+#define IS_CHANGED_VOTER 30, 1                 /* The member that is added or removed. */
 
 #define GET_BITS(m, offset, width) ((member[m] >> (offset)) & ((1 << (width)) - 1))
 #define SET_BITS(m, value, offset, width) \
@@ -62,14 +74,68 @@
 #else
 #define HAS_TWO_HOSTS ((supporting_hosts & (supporting_hosts - 1)) != 0)
 #endif
+
+/* These describe the log of campaign c. */
+#define HAS_ENTRY(e) CONTAINS(campaign_log[c], e)
+#define HAS_COMMITTED_ENTRY(e) (HAS_ENTRY(e) && ((committed_prefix >> (e)) & 1))
+#if defined(ADD_VOTER)
+#define CHANGE_ENTRY ADD_VOTER
+#define INITIAL_VOTER_COUNT (MEMBERS - 1)
+#define IS_INITIAL_VOTER(m) (!GET(m, IS_CHANGED_VOTER))
+#define IS_VOTER(m) (!GET(m, IS_CHANGED_VOTER) || HAS_ENTRY(ADD_VOTER))
+#elif defined(REMOVE_VOTER)
+#define CHANGE_ENTRY REMOVE_VOTER
+#define INITIAL_VOTER_COUNT MEMBERS
+#define IS_INITIAL_VOTER(m) 1
+#define IS_VOTER(m) (!GET(m, IS_CHANGED_VOTER) || !HAS_ENTRY(REMOVE_VOTER))
+#else
+#define INITIAL_VOTER_COUNT MEMBERS
+#define IS_INITIAL_VOTER(m) 1
+#define IS_VOTER(m) 1
+#endif
+#ifdef CHANGE_ENTRY
+#define HAS_UNCOMMITTED_CHANGE (HAS_ENTRY(CHANGE_ENTRY) && !HAS_COMMITTED_ENTRY(CHANGE_ENTRY))
+#else
+#define HAS_UNCOMMITTED_CHANGE 0
+#endif
+#if defined(VERSION_ENTRY) && !defined(IGNORE_VERSION)
+#define HAS_VERSION_4 HAS_COMMITTED_ENTRY(VERSION_ENTRY)
+#else
+#define HAS_VERSION_4 1
+#endif
+#if defined(IGNORE_PREVIOUS_VOTERS)
+#define COUNTS_PREVIOUS_VOTERS 0
+#elif defined(VERSION_ENTRY)
+#define COUNTS_PREVIOUS_VOTERS HAS_ENTRY(VERSION_ENTRY)
+#else
+#define COUNTS_PREVIOUS_VOTERS 1
+#endif
+#define LACKS_PREVIOUS_MAJORITY (COUNTS_PREVIOUS_VOTERS && HAS_UNCOMMITTED_CHANGE && \
+  INITIAL_VOTER_COUNT == 6 && initial_supporter_count < 4)
+#if defined(FOUR_OF_SIX)
+#define HAS_FIVE_OF_SIX (voter_count == 6 && total_count >= 4)
+#elif defined(IGNORE_UNCOMMITTED_CHANGE)
+#define HAS_FIVE_OF_SIX (voter_count == 6 && total_count == 5)
+#else
+#define HAS_FIVE_OF_SIX \
+  (voter_count == 6 && total_count == 5 && HAS_VERSION_4 && !HAS_UNCOMMITTED_CHANGE)
+#endif
 #if defined(PAIRED) && !defined(IGNORE_DOMAINS)
 #define IS_MAJORITY_WITHOUT(host) (total_count - recovering_support[host] >= MAJORITY)
-#define HAS_QUORUM (total_count == MEMBERS || \
-  (HAS_TWO_HOSTS && IS_MAJORITY_WITHOUT(0) && IS_MAJORITY_WITHOUT(1) && IS_MAJORITY_WITHOUT(2)))
+#define HAS_QUORUM (total_count == voter_count || HAS_FIVE_OF_SIX || \
+  (HAS_TWO_HOSTS && IS_MAJORITY_WITHOUT(0) && IS_MAJORITY_WITHOUT(1) && \
+   IS_MAJORITY_WITHOUT(2) && IS_MAJORITY_WITHOUT(3)))
 #else
 #define HAS_QUORUM (active_count >= MAJORITY || total_count >= MAJORITY + 1)
 #endif
-#ifdef PAIRED
+#ifdef CANDIDATE_HOST
+#define MAY_CAMPAIGN(m) (GET(m, HOST) == CANDIDATE_HOST)
+#else
+#define MAY_CAMPAIGN(m) 1
+#endif
+#if defined(ERASED_HOST)
+#define MAY_ROLL_BACK(m) (GET(m, HOST) == ERASED_HOST)
+#elif defined(PAIRED)
 #define MAY_ROLL_BACK(m) (recovering_count == 0 || GET(m, HOST) == recovering_host)
 #else
 #define MAY_ROLL_BACK(m) (recovering_count == 0 || GET(m, RECOVERING))
@@ -94,6 +160,7 @@ byte entry_count;
 byte entry_campaign[ENTRIES + 1];
 byte ancestors[ENTRIES + 1];      /* A set of entries, with the entry itself. */
 byte committed;                   /* Entries that a leader committed by counting replies. */
+byte committed_prefix;            /* Those and their ancestors. */
 
 byte rollback_count;
 byte recovering_count;
@@ -101,22 +168,29 @@ byte recovering_host;
 
 /* The choices of one step: a member, a campaign or term, and an entry. Zero between steps. */
 byte m, c, e;
-hidden byte i, j, active_count, total_count, supporting_hosts, recovering_support[3];
+hidden byte i, j, active_count, total_count, supporting_hosts, recovering_support[4];
+hidden byte voter_count, initial_supporter_count, support;
 hidden int word;
 
 inline count_support(offset) {
   active_count = 0;
   total_count = 0;
   supporting_hosts = 0;
-  for (i : 0 .. 2) {
+  voter_count = 0;
+  initial_supporter_count = 0;
+  for (i : 0 .. 3) {
     recovering_support[i] = 0
   }
   for (i : 0 .. MEMBERS - 1) {
-    supporting_hosts = supporting_hosts | ((GET_BITS(i, offset, 2) != 0) << GET(i, HOST));
+    support = GET_BITS(i, offset, 2);
+    initial_supporter_count = initial_supporter_count + (support != 0 && IS_INITIAL_VOTER(i));
+    support = (IS_VOTER(i) -> support : 0);
+    voter_count = voter_count + IS_VOTER(i);
+    supporting_hosts = supporting_hosts | ((support != 0) << GET(i, HOST));
     recovering_support[GET(i, HOST)] =
-      recovering_support[GET(i, HOST)] + (GET_BITS(i, offset, 2) == RECOVERING_SUPPORT);
-    active_count = active_count + (GET_BITS(i, offset, 2) == ACTIVE_SUPPORT);
-    total_count = total_count + (GET_BITS(i, offset, 2) != 0)
+      recovering_support[GET(i, HOST)] + (support == RECOVERING_SUPPORT);
+    active_count = active_count + (support == ACTIVE_SUPPORT);
+    total_count = total_count + (support != 0)
   }
 }
 
@@ -160,7 +234,7 @@ inline receive_vote_request() {
 
 inline count_votes() {
   count_support(8 + 2 * c);
-  won = won | (HAS_QUORUM << c)
+  won = won | ((HAS_QUORUM && !LACKS_PREVIOUS_MAJORITY) << c)
 }
 
 inline append_entry() {
@@ -189,7 +263,8 @@ inline receive_entries() {
 
 inline count_acknowledgements() {
   count_support(14 + 2 * e);
-  committed = committed | (HAS_QUORUM << e)
+  committed = committed | ((HAS_QUORUM && !LACKS_PREVIOUS_MAJORITY) << e);
+  committed_prefix = committed_prefix | ((committed >> e) & 1) * ancestors[e]
 }
 
 inline restart_with_old_disk() {
@@ -280,6 +355,19 @@ active proctype group() {
       SET(i, HOST, i / 2)
     }
 #endif
+#ifdef CHANGE_ENTRY
+    SET(MEMBERS - 1, IS_CHANGED_VOTER, 1);
+#endif
+#ifdef INITIAL_LEADER
+    for (i : 0 .. MEMBERS - 1) {
+      SET(i, TERM, 1);
+      SET(i, VOTED_FOR, 1)
+    }
+    SET(INITIAL_LEADER, OWN_CAMPAIGN, 1);
+    campaign_count = 1;
+    campaign_term[1] = 1;
+    won = 1 << 1;
+#endif
     ended = 1
   }
   do
@@ -290,7 +378,7 @@ active proctype group() {
        :: m == MEMBERS - 1 || member[m] != member[m + 1] -> break
        od;
        if
-       :: STEP(campaign_count < CAMPAIGNS && GET(m, TERM) < 3, start_campaign())
+       :: STEP(campaign_count < CAMPAIGNS && GET(m, TERM) < 3 && MAY_CAMPAIGN(m), start_campaign())
        :: c = GET(m, OWN_CAMPAIGN);
           if
           :: STEP(c != 0 && !IS_LEADER(m), count_votes())
@@ -318,8 +406,10 @@ active proctype group() {
           :: else -> m = 0; c = 0
           fi
        :: rollback_count < ROLLBACKS && MAY_ROLL_BACK(m) ->
+#ifndef ERASED_HOST
           select (c : 0 .. GET(m, TERM));
           select (e : 0 .. entry_count);
+#endif
           if
           :: STEP(ENTRY_TERM(e) <= c && (CONTAINS(GET(m, LOG), e) || ENTRY_TERM(e) < GET(m, TERM)),
                   restart_with_old_disk())

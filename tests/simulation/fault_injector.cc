@@ -345,7 +345,7 @@ bool FaultInjector::erase_disk() {
   return damage_disk(draw_server(), [](SimulatedDisk::Image& image) { image = {}; });
 }
 
-// The other domain with two sequencers is down meanwhile, and then starts with the erased one.
+// Another domain with two sequencers is down meanwhile, and then starts with the erased one.
 bool FaultInjector::erase_failure_domain() {
   std::map<std::string, std::vector<ServerId>> domains;
   for (const ServerDescriptor& server : cluster_.get_topology().servers) {

@@ -32,9 +32,10 @@ class SimulatedTimeSink final : public spdlog::sinks::base_sink<spdlog::details:
   const Scheduler& scheduler_;
 };
 
-ClusterShape draw_shape(Random& random) {
+ClusterShape draw_shape(Random& random, std::uint64_t seed) {
   ClusterShape shape;
-  shape.sequencer_count = random.draw_bool(0.7) ? 3 : 5;
+  const std::uint32_t large_group_size = seed % 2 == 0 ? 6 : 5;
+  shape.sequencer_count = random.draw_bool(0.7) ? 3 : large_group_size;
   shape.partition_count = static_cast<std::uint32_t>(random.draw_integer(1, 5));
   shape.storage_count = static_cast<std::uint32_t>(
       random.draw_integer(3, std::min(3 * shape.partition_count, std::uint32_t{7})));
@@ -79,7 +80,7 @@ class Scenario {
       : options_(options),
         simulator_(simulator),
         settings_(draw_settings(simulator.random)),
-        shape_(draw_shape(simulator.random)),
+        shape_(draw_shape(simulator.random, options.seed)),
         history_(simulator.random.draw_integer(1, 2), settings_.sequencer.retention_ms * 1ms,
                  features_.data),
         cluster_(simulator, history_, shape_, settings_),

@@ -44,10 +44,10 @@ SimulatedCluster::SimulatedCluster(Simulator& simulator, History& history,
       settings_(std::move(settings)) {
   Catalog catalog = *catalog_;
   catalog.cluster_version = settings_.initial_version;
-  if (settings_.has_paired_sequencers && shape.sequencer_count == 5) {
+  if (settings_.has_paired_sequencers) {
     std::vector<ServerDescriptor>& servers = catalog.topology.servers;
-    servers[3].failure_domain = servers[0].failure_domain;
-    servers[4].failure_domain = servers[1].failure_domain;
+    for (std::uint32_t index = 3; index < shape.sequencer_count; ++index)
+      servers[index].failure_domain = servers[index - 3].failure_domain;
     topology_ = catalog.topology;
   }
   catalog_ = std::make_shared<const Catalog>(std::move(catalog));

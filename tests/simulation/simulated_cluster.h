@@ -19,7 +19,7 @@ struct ClusterSettings {
   StorageSettings storage;
   GatewaySettings gateway;
   ClusterVersion initial_version = kNewestClusterVersion;
-  // Five sequencers are then in three failure domains, as on three hosts.
+  // Five or six sequencers are then in three failure domains, as on three hosts.
   bool has_paired_sequencers = false;
   std::int64_t max_worker_count = 0;        // Each process draws its own count.
   std::uint64_t link_bytes_per_second = 0;  // Of every server, also after the faults. 0: unlimited.

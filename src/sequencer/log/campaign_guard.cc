@@ -88,10 +88,33 @@ bool CampaignGuard::scan_log() {
         {entry->epoch, compute_chain_hash(scanned_->positions.back().chain_hash, payload)});
     for (const MetadataUpdate& update : entry->metadata)
       apply_nonce_update(update, scanned_->nonces);
-    if (auto& catalog = entry->catalog)
+    scanned_->closed_epoch = std::max(scanned_->closed_epoch, entry->closed_epoch);
+    if (auto& catalog = entry->catalog) {
+      if (!scanned_->fourth_version_epoch && catalog->cluster_version >= kFourthClusterVersion)
+        scanned_->fourth_version_epoch = entry->epoch;
       scanned_->catalog = std::make_shared<const Catalog>(*std::move(catalog));
+    }
   }
   return true;
+}
+
+void CampaignGuard::update_quorum_rule() {
+  // The catalog of epoch 0 is the configuration file's.
+  if (history_.get_last_epoch() != Epoch() &&
+      history_.get_catalog().cluster_version >= kFourthClusterVersion) {
+    raft_.allow_five_of_six();
+  }
+  if (!scanned_) return;
+  // A leader records an epoch as closed only after it has applied that epoch.
+  const Epoch committed_epoch = scanned_->closed_epoch;
+  const std::vector<EpochPosition>& positions = scanned_->positions;
+  const auto first_unproven =
+      std::ranges::upper_bound(positions, committed_epoch, {}, &EpochPosition::epoch);
+  if (first_unproven == positions.begin()) return;
+  raft_.record_proven_commit_index(scanned_->index -
+                                   static_cast<raft::LogIndex>(positions.end() - first_unproven));
+  if (scanned_->fourth_version_epoch && scanned_->fourth_version_epoch <= committed_epoch)
+    raft_.allow_five_of_six();
 }
 
 void CampaignGuard::update_active_voter_requirement(MonotonicTime now) {
@@ -103,6 +126,7 @@ void CampaignGuard::update_active_voter_requirement(MonotonicTime now) {
   }
   const bool needs_scan = !raft_.get_leader() && !raft_.is_awaiting_first_entry();
   is_scan_pending_ = needs_scan && !scan_log();
+  update_quorum_rule();
   if (!needs_scan || is_scan_pending_) {
     unverified_.reset();
     unverified_servers_.reset();

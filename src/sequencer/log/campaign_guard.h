@@ -63,6 +63,9 @@ class CampaignGuard {
     std::vector<EpochPosition> positions;  // From an applied entry on.
     CatalogPtr catalog;
     raft::NonceHistory nonces;  // Only the records after that applied entry.
+    // The first of those entries whose catalog has cluster version 4 or later.
+    std::optional<Epoch> fourth_version_epoch;
+    Epoch closed_epoch;  // The newest that those entries record.
   };
 
   // The newest epoch of two servers, unless partitions have one replica. A single server with a
@@ -72,6 +75,8 @@ class CampaignGuard {
   // Returns true once scanned_ has reached the log's end. After a reboot the history is only that
   // of the snapshot, so it may predate moves of replicas.
   bool scan_log();
+  // Tells the member what the applied and the scanned entries prove to be committed.
+  void update_quorum_rule();
   void update_active_voter_requirement(MonotonicTime now);
   ReplicaState get_member_state(ServerId member) const;
   std::string describe_servers(const UnverifiedPartition& unverified) const;

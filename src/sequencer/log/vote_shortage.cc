@@ -30,12 +30,16 @@ std::optional<std::string> describe_vote_shortage(const raft::Member& raft,
   const std::string down_names = join_names(voters, ReplicaState::kDown);
   const std::string recovering_names = join_names(voters, ReplicaState::kRecovering);
 
-  if (!raft::has_quorum(voters, raft.get_quorum_domains(), get_support)) {
+  if (!raft.has_quorum(get_support)) {
     const std::string description = fmt::format(
         "the election lacks a quorum of the {} voting sequencers; start those that are down ({}), "
         "on empty disks if theirs are lost",
         voters.size(), down_names);
-    if (2 * std::ranges::count_if(voters, is_running) <= std::ssize(voters)) return description;
+    // The override replaces neither a majority of the voters nor one of the previous voters.
+    if (2 * std::ranges::count_if(voters, is_running) <= std::ssize(voters) ||
+        raft::has_quorum(voters, raft.get_quorum_domains(), get_support)) {
+      return description;
+    }
     return fmt::format("{}, or run trust-sequencer on {} if their disks are current", description,
                        recovering_names.empty()
                            ? "the others, which share a host,"
