@@ -19,7 +19,7 @@ direct one, so relayed probes never ended, and the next pause moved the batches:
 answered directly now counts for nothing, and the same test shows no change.
 
 **Late copies.** Commands are idempotent, but only while no other command lies between two copies. With two routes that is likely: the first copy waits in the failed
-connection, the second is acknowledged, the client sends its next command, and the link recovers. A repeated schema that may drop data then drops the label that the next one added.
+connection, the second is acknowledged, the client sends its next command, and the link recovers. A repeated schema that may drop data then drops the edge type that the next one added.
 The leader therefore keeps its replies to commands, and a relayed request is valid in one term only. Neither covers a direct copy that reaches the same member after it has
 lost and regained the leadership, or a command that timed out before any copy arrived; both were possible before ([WRONG-42](WRONG-42-late-membership-command.md)).
 
@@ -28,4 +28,4 @@ lost and regained the leadership, or a command that timed out before any copy ar
 **Limits.** There is one relay on a route. Reads and the runs of a bulk load go to storage nodes directly, and are not relayed.
 
 **Tests.** `tests/simulation/leader_relay_test.cc`, the fault `block_leader_links` of the random simulation, and
-`test_gateway_without_a_link_to_the_leader_serves` with network namespaces.
+`test_gateway_without_a_link_to_the_leader_serves` with network namespaces. The two tests of late copies first added a label, and passed without their guards; they now add an edge type.

@@ -15,9 +15,11 @@ constexpr std::string_view kCountQuery = "MATCH (a:Account) RETURN count(a)";
 constexpr std::string_view kAccountJson =
     R"("Account": {"id": "int", "props": {"total": "int", "note": "string"},
                    "merge": {"total": "sum"}})";
+constexpr std::string_view kSentJson = R"("SENT": {"endpoints": [["Account", "Account"]]})";
 
-ExtendSchema make_schema_command(std::string_view further_labels = "") {
-  return {*parse_schema_json(fmt::format(R"({{"nodes": {{{}{}}}}})", kAccountJson, further_labels)),
+ExtendSchema make_schema_command(std::string_view edge_types = "") {
+  return {*parse_schema_json(
+              fmt::format(R"({{"nodes": {{{}}}, "edges": {{{}}}}})", kAccountJson, edge_types)),
           SchemaConsent::kDataLoss};
 }
 
@@ -189,7 +191,7 @@ TEST_F(LeaderRelayTest, LateCopyOfACommandDoesNotUndoALaterCommand) {
     return sender != gateways[0] || receiver != leader;
   };
   submit_command(make_schema_command());
-  submit_command(make_schema_command(R"(, "Card": {"id": "int"})"));
+  submit_command(make_schema_command(kSentJson));
   simulator.network.message_filter = nullptr;
   simulator.get_server(gateways[0])
       .get_context()
@@ -210,7 +212,7 @@ TEST_F(LeaderRelayTest, RelayedCommandOfAnEarlierTermDoesNotReachTheLeader) {
   submit_command(make_schema_command());
   simulator.network.message_filter = nullptr;
   simulator.get_server(leader).kill_process();
-  submit_command(make_schema_command(R"(, "Card": {"id": "int"})"));
+  submit_command(make_schema_command(kSentJson));
   simulator.get_server(gateways[0]).get_context().messenger.send_message(relay, first_copy.value());
   const Schema expected_schema = get_gateway().get_catalog()->schema;
   run_for(1s);
