@@ -11,7 +11,11 @@ const PAGE_ROW_COUNT = 200;
 function createCell(value) {
   const type = value === null ? "null" : JSON.isRawJSON(value) ? "number" : typeof value;
   const cell = createElement("td", { class: type });
-  return appendLongText(cell, formatVisibleValue(value), type === "string" ? isolateText : undefined);
+  return appendLongText(
+    cell,
+    formatVisibleValue(value),
+    type === "string" ? isolateText : undefined,
+  );
 }
 
 /** The indentation of a plan's line is not data, so it needs no quotes. */

@@ -76,8 +76,8 @@ def start_source(cluster: Cluster, brokers: str, schema_path: Path) -> None:
         "topic": TOPIC,
         "start": "earliest",
         "node_deletes": "ordered",
+        "mapping": load_mapping(schema_path),
     }
-    definition["mapping"] = load_mapping(schema_path)
     cluster.send_request(SOURCE_PATH, "PUT", json.dumps(definition).encode())
     deadline = time.monotonic() + START_TIMEOUT_SECONDS
     while (status := fetch_source_status(cluster))["state"] != "running":
