@@ -132,6 +132,11 @@ figures are those of the commits that they describe; [docs/](../docs) has the cu
 - [Deletes with suppress_for](suppression.md)
 - [Reading at an unconfirmed time](unconfirmed-time.md)
 - [A URL was taken for a local path](url-locations.md)
+- [All features in one simulated run](combined-simulation.md)
+- [An independent test of the input rules](input-rules-test.md)
+- [A gateway reaches the leader through a follower](leader-relay.md)
+- [Six voters for three zones](six-voters.md)
+- [When a query stops waiting for a partition](stopped-partitions.md)
 
 ## Bugs
 
