@@ -27,6 +27,7 @@ struct Store;
 struct NeighborCount;
 class Snapshot;
 struct Suppression;
+struct SuppressionTime;
 
 struct PrefetchKey {
   const Snapshot* snapshot = nullptr;
@@ -103,8 +104,8 @@ class Snapshot {
   // One shard of the unexpired deadlines of the nodes of all partitions, in no specified order.
   static constexpr std::size_t kSuppressionShardCount = 512;
   std::vector<Suppression> read_suppressions(LabelId label, std::size_t shard_index) const;
-  // True if the node with the suppression key `key` has a deadline after `timestamp`.
-  bool is_suppressed(const NodeKey& key, TimestampMs timestamp) const;
+  // True if the node with the suppression key `key` has a deadline after `time`.
+  bool is_suppressed(const NodeKey& key, const SuppressionTime& time) const;
   // Prefetches that property of the neighbors of `edge` and of the next edges of its scan.
   // Returns the number of those edges.
   std::size_t prefetch_replicated_property(const EdgeView& edge, PropertyId property) const;

@@ -19,14 +19,16 @@ std::vector<Suppression> Snapshot::read_suppressions(LabelId label, std::size_t 
   std::vector<ReplicatedColumn::Entry> entries;
   replicated.read_shard({label, kSuppressionProperty}, shard_index, state_->epoch, entries);
   std::vector<Suppression> suppressions;
+  const SuppressionTime time{state_->timestamp, state_->catalog->confirmed_gap_ms};
   for (const auto& [key, deadline] : entries) {
-    if (deadline.bits > state_->timestamp) suppressions.push_back({deadline.bits, key});
+    if (time.precedes_deadline(deadline.bits))
+      suppressions.push_back({time.resolve_deadline(deadline.bits), key});
   }
   return suppressions;
 }
 
-bool Snapshot::is_suppressed(const NodeKey& key, TimestampMs timestamp) const {
-  return store_->replicated.get_store()->is_suppressed(key, state_->epoch, timestamp);
+bool Snapshot::is_suppressed(const NodeKey& key, const SuppressionTime& time) const {
+  return store_->replicated.get_store()->is_suppressed(key, state_->epoch, time);
 }
 
 }  // namespace epochgraph

@@ -2,6 +2,7 @@
 // except that an edge still creates its other endpoint. See journal/suppression.md.
 #pragma once
 
+#include <algorithm>
 #include <optional>
 #include <string>
 #include <string_view>
@@ -38,6 +39,27 @@ struct Suppression {
   TimestampMs deadline = 0;  // Upserts apply again in the epochs from this time on.
   NodeKey key;               // See make_suppression_key.
   auto operator<=>(const Suppression&) const = default;
+};
+
+// The time of an epoch, as it applies to stored deadlines. A delete at an unconfirmed time stores a
+// *relative* deadline, which each confirmation postpones by its step of epoch time.
+struct SuppressionTime {
+  // Puts relative deadlines below kMinTimestampMs, and keeps their order.
+  static constexpr std::int64_t kRelativeBias = -(std::int64_t{1} << 52);
+
+  TimestampMs timestamp = 0;
+  std::int64_t confirmed_gap_ms = 0;  // Of the epoch's catalog.
+
+  std::int64_t make_relative_deadline(TimestampMs deadline) const {
+    return deadline < kMaxTimestampMs ? deadline - confirmed_gap_ms + kRelativeBias : deadline;
+  }
+  TimestampMs resolve_deadline(std::int64_t stored_deadline) const {
+    if (stored_deadline >= kMinTimestampMs) return stored_deadline;
+    return std::min(stored_deadline - kRelativeBias + confirmed_gap_ms, kMaxTimestampMs);
+  }
+  bool precedes_deadline(std::int64_t stored_deadline) const {
+    return timestamp < resolve_deadline(stored_deadline);
+  }
 };
 
 // Requires is_suppression(record). `timestamp` is that of the record's epoch.

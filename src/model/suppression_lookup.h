@@ -6,14 +6,14 @@
 #include <optional>
 #include <vector>
 
-#include "base/time.h"
 #include "model/node_key.h"
+#include "model/suppression.h"
 
 namespace epochgraph {
 
 // From the leader, about a batch that it has accepted.
 struct SuppressionReport {
-  TimestampMs timestamp = 0;  // Of the batch's epoch.
+  SuppressionTime time;  // Of the batch's epoch.
   // Ascending, from 0 at the first new record: the upserts that a delete of that epoch suppresses.
   std::vector<std::uint32_t> record_indexes;
 };
@@ -27,9 +27,9 @@ struct UpsertKeys {
 inline constexpr std::size_t kMaxLookupUpsertCount = 2048;
 
 // The request of ReadKind::kSuppressionCount. The reply is a std::uint64_t: the number of `upserts`
-// with a key whose deadline is after `timestamp`.
+// with a key whose deadline is after `time`.
 struct SuppressionLookup {
-  TimestampMs timestamp = 0;
+  SuppressionTime time;
   std::vector<UpsertKeys> upserts;
 };
 

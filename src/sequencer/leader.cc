@@ -8,6 +8,7 @@
 #include "format/position_slice.h"
 #include "model/record.h"
 #include "sequencer/admission/resource_limits.h"
+#include "sequencer/clock/relative_deadlines.h"
 #include "sequencer/feed/position_slicer.h"
 
 #include "rpc/unconfirmed_time.h"
@@ -132,7 +133,8 @@ void Leader::handle_commit() {
                       .skipped_count = request.skipped_count};
     BatchDetails details{request.replay_sums};
     if (state.catalog->has_suppressions && !request.stream.empty())
-      details.suppression = {state.timestamp, std::move(request.suppressed_indexes)};
+      details.suppression = {{state.timestamp, state.catalog->confirmed_gap_ms},
+                             std::move(request.suppressed_indexes)};
     if (details.replay_sums || details.suppression) reply.details.value = std::move(details);
     send_reply({request.origin.route, std::move(reply)});
   }
@@ -316,8 +318,18 @@ bool Leader::is_epoch_full() const {
 
 TimestampMs Leader::advance_time(const GroupTime& group, MonotonicTime now) {
   const TimeState previous = read_time_state(metadata_);
-  const TimestampMs timestamp = clock_.advance_timestamp(group, open_.min_timestamp, now, previous);
+  const TimestampMs previous_timestamp = clock_.get_timestamp();
+  // The catalog records the step of a confirmation, and only a ready leader can change it.
+  const bool defers_step = !is_ready() && history.get_catalog().are_new_deadlines_relative;
+  const TimestampMs timestamp =
+      clock_.advance_timestamp(defers_step ? limit_group_time(group, previous_timestamp) : group,
+                               open_.min_timestamp, now, previous);
   TimeState next = clock_.get_state();
+  if (is_ready()) {
+    if (auto catalog =
+            adapt_catalog_to_time(get_open_catalog(), next, timestamp - previous_timestamp))
+      open_.catalog = std::move(catalog);
+  }
   if (get_log_version() < kFourthClusterVersion) next = {.is_unconfirmed = next.is_unconfirmed};
   // Until the leader is ready, the metadata may lack entries of earlier terms.
   std::vector<MetadataUpdate> updates = make_time_updates(previous, next, is_ready());

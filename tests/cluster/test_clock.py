@@ -8,7 +8,7 @@ from pathlib import Path
 from clients.test_bolt_protocol import BEGIN, DISCARD, RUN, BoltConnection
 from harness.client import wait_until
 from harness.cluster import Cluster, run_command
-from harness.events import upsert_edge
+from harness.events import delete_node, upsert_edge, upsert_node
 from harness.model import format_timestamp, parse_timestamp
 from history.clocks import NodeClocks
 
@@ -149,6 +149,41 @@ def test_queries_follow_clocks_that_are_hours_ahead_and_their_correction(
         return reply.status == 200 and reply.body["rows"][0][0] == 2
 
     wait_until(has_both_edges, "the return of the hidden edge")
+
+
+def test_suppression_from_an_unconfirmed_time_outlasts_the_confirmation(
+    start_cluster: Callable[..., Cluster], tmp_path: Path
+) -> None:
+    cluster = start_cluster(partitions=1, replicas=1)
+    client = cluster.create_client()
+    client.put_schema(SCHEMA)
+    sequencers = cluster.get_nodes("sequencer")
+    cluster.signal_nodes([node["id"] for node in sequencers], signal.SIGKILL)
+    for node in sequencers:
+        (Path(node["data_dir"]) / "sequencer/clock").unlink()
+    clocks = NodeClocks(tmp_path / "clocks")
+    clocks.set_offset("host", 2 * HOUR_S)
+    run_command(
+        "cluster", "start", "--dir", cluster.directory, env=clocks.build_environment("host")
+    )
+    cluster.wait_until_healthy()
+    client.append_events([{**delete_node(("A", 1)), "suppress_for": "PT1H"}])
+
+    confirmation = {"time": format_timestamp(get_time_ms(2 * HOUR_S))}
+    client.send_request("POST", "/v1/clock", confirmation).get_success_body()
+
+    def is_time_confirmed() -> bool:
+        reply = client.post_query("RETURN 1", max_staleness_ms=0)
+        return reply.status == 200 and "unconfirmed_time" not in reply.body
+
+    wait_until(is_time_confirmed, "confirmed time")
+    assert client.append_events([upsert_node(("A", 1))])["suppressed_count"] == 1
+    run_command("backup", "--url", cluster.get_url(), "--to", tmp_path / "backup")
+    target = start_cluster(partitions=1, replicas=1, sequencers=1)
+    run_command("restore", "--url", target.get_url(), "--from", tmp_path / "backup")
+    client = target.create_client()
+    client.append_events([upsert_node(("A", 1)), upsert_node(("A", 2))])
+    assert client.fetch_rows("MATCH (a:A) RETURN a.id") == [[2]]
 
 
 def test_epoch_time_far_ahead_of_the_clocks_drops_no_new_edge(

@@ -142,6 +142,60 @@ TEST_F(UnconfirmedTimeTest, QueriesAndIngestionResumeAfterEachPowerCut) {
   EXPECT_FALSE(run_query("RETURN datetime()")->results[0]);
 }
 
+class SuppressionTimeTest : public UnconfirmedTimeTest, public testing::WithParamInterface<bool> {
+ protected:
+  std::string format_node_event(int id, std::string_view fields) {
+    return fmt::format(R"({{"seq": {}, "label": "A", "id": {}, {}}})", ++last_seq, id, fields);
+  }
+  void suppress_node(int id, std::string_view duration) {
+    ingest_events(format_node_event(
+        id, fmt::format(R"("op": "delete_node", "suppress_for": "{}")", duration)));
+  }
+  bool is_upsert_suppressed(int id) {
+    const std::string body = format_node_event(id, R"("op": "upsert_node")");
+    const StreamProgress progress =
+        get_or_throw(wait_for_result<Result<StreamProgress>>([&](auto callback) {
+          get_gateway().ingest_events({"s", body, IngestWait::kAcknowledged, 10s}, callback);
+        }));
+    const Epoch epoch = check_reads().epoch;
+    const bool is_absent =
+        fetch_integer(fmt::format("MATCH (a:A {{id: {}}}) RETURN count(a)", id), epoch) == 0;
+    EXPECT_EQ(progress.suppressed_count, is_absent ? 1U : 0U);
+    return is_absent;
+  }
+};
+
+TEST_P(SuppressionTimeTest, ConfirmationShortensNoSuppressionFromAfterThePowerCut) {
+  suppress_node(-10, "PT1H");
+  suppress_node(-11, "PT1H");
+  suppress_node(-12, "forever");
+  cut_power(2h);
+  for (const int id : {-11, -12, -13}) suppress_node(id, "PT60S");
+  suppress_node(-14, "PT2S");
+  EXPECT_TRUE(is_upsert_suppressed(-14));
+  run_for(3s);
+  EXPECT_FALSE(is_upsert_suppressed(-14));
+
+  submit_command(ConfirmTime{get_true_time()});
+  if (GetParam()) {
+    // The first epoch of the next leader could take the step.
+    const std::vector<ServerDescriptor> servers = cluster.get_topology().servers;
+    for (const ServerDescriptor& server : servers) simulator.get_server(server.id).cut_power();
+    for (const ServerDescriptor& server : servers) cluster.restart_server(server.id);
+    submit_command(ConfirmTime{get_true_time()});
+  }
+  run_for(40s);
+  EXPECT_EQ(check_reads().time_offset_ms, 0);
+  EXPECT_FALSE(is_upsert_suppressed(-10));
+  for (const int id : {-11, -12, -13}) EXPECT_TRUE(is_upsert_suppressed(id)) << id;
+  run_for(20s);
+  EXPECT_FALSE(is_upsert_suppressed(-13));
+  // The confirmation has postponed the later of each node's two deadlines.
+  for (const int id : {-11, -12}) EXPECT_TRUE(is_upsert_suppressed(id)) << id;
+}
+
+INSTANTIATE_TEST_SUITE_P(WithRestart, SuppressionTimeTest, testing::Bool());
+
 TEST_F(UnconfirmedTimeTest, LongerGapFailsOnlyQueriesThatReadTheTime) {
   cut_power(7h);
   expect_time_refusal();

@@ -29,7 +29,7 @@ void SuppressionCounter::count_upserts(std::string records, Epoch epoch, Suppres
 }
 
 void SuppressionCounter::start_next_lookup(Job& job) {
-  SuppressionLookup lookup{job.report.timestamp};
+  SuppressionLookup lookup{job.report.time};
   ByteReader reader(std::string_view(job.records).substr(job.offset));
   Record record;
   for (; !reader.is_at_end() && lookup.upserts.size() < kMaxLookupUpsertCount; ++job.record_index) {

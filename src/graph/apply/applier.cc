@@ -77,7 +77,7 @@ void Applier::begin_epoch(Epoch epoch, TimestampMs timestamp, CatalogPtr catalog
       store_.epochs.front().epoch, applied.epoch,
       {epoch, store_.catalog, ByteReader(replicated_records.empty() ? records : replicated_records),
        timestamp});
-  suppressions_.begin_epoch(applied.epoch, timestamp);
+  suppressions_.begin_epoch(applied.epoch, {timestamp, store_.catalog->confirmed_gap_ms});
   if (catalog_ != store_.catalog) read_schema();
 }
 

@@ -2,9 +2,9 @@
 
 namespace epochgraph::graph_internal {
 
-void SuppressionFilter::begin_epoch(Epoch applied_epoch, TimestampMs timestamp) {
+void SuppressionFilter::begin_epoch(Epoch applied_epoch, const SuppressionTime& time) {
   applied_epoch_ = applied_epoch;
-  timestamp_ = timestamp;
+  time_ = time;
   new_keys_.clear();
   for (const LabelId label : replicated_.get_store()->list_suppressed_labels())
     labels_[label.value] = true;
@@ -17,7 +17,7 @@ void SuppressionFilter::add_node(const NodeReference& node) {
 
 bool SuppressionFilter::test_node(const NodeReference& node) const {
   const NodeKey key = make_suppression_key(node);
-  return replicated_.get_store()->is_suppressed(key, applied_epoch_, timestamp_) ||
+  return replicated_.get_store()->is_suppressed(key, applied_epoch_, time_) ||
          new_keys_.contains(key);
 }
 

@@ -16,8 +16,8 @@ class SuppressionFilter {
   // Ownership: `replicated` outlives the filter.
   explicit SuppressionFilter(const ReplicatedView& replicated) : replicated_(replicated) {}
 
-  // Starts the epoch with `timestamp` that follows `applied_epoch`.
-  void begin_epoch(Epoch applied_epoch, TimestampMs timestamp);
+  // Starts the epoch with `time` that follows `applied_epoch`.
+  void begin_epoch(Epoch applied_epoch, const SuppressionTime& time);
   // Called for each delete_node with suppress_for, in the order of the records.
   void add_node(const NodeReference& node);
   bool is_suppressed(const NodeReference& node) const {
@@ -29,7 +29,7 @@ class SuppressionFilter {
 
   const ReplicatedView& replicated_;  // Has the deadlines up to `applied_epoch_`.
   Epoch applied_epoch_;
-  TimestampMs timestamp_ = 0;
+  SuppressionTime time_;
   std::bitset<kMaxLabelCount> labels_;     // Those that may have a suppressed node.
   absl::flat_hash_set<NodeKey> new_keys_;  // Suppressed by earlier records of this epoch.
 };

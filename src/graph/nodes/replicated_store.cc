@@ -96,7 +96,7 @@ bool ReplicatedStore::load_value(const NodeKey& key, const PropertyUpdate& updat
   WorkBudget budget = kUnlimitedWork;
   if (update.property == kSuppressionProperty && update.value.type == ScalarType::kTimestamp &&
       key.label.value < catalog_->schema.labels.size()) {
-    add_suppression({update.value.bits, key}, budget);
+    store_deadline(key, update.value.bits, budget);
     return true;
   }
   ReplicatedColumn* column = find_column({key.label, update.property}, applied_epoch_);
@@ -143,11 +143,12 @@ bool ReplicatedStore::apply_slice(ReplicatedEpoch& next, WorkBudget& budget) {
   }
   const std::uint64_t max_freed_count = kFreedVersionsPerEpoch + 2 * change_count_;
   // The graph hash covers the deadlines, so their removal depends on the log alone.
-  while (removed_suppression_count_ < max_freed_count && !suppressions_.empty() &&
-         suppressions_.begin()->deadline <= next.timestamp) {
+  while (removed_suppression_count_ < max_freed_count) {
+    const auto ended = find_ended_suppression({next.timestamp, catalog_->confirmed_gap_ms});
+    if (!ended) break;
     if (budget <= 0) return false;
     exclude_readers();
-    remove_first_suppression(budget);
+    remove_suppression(*ended, budget);
   }
   while (freed_count_ < max_freed_count && has_garbage()) {
     if (budget <= 0) return false;
@@ -183,7 +184,8 @@ void ReplicatedStore::apply_change(const Record& record, TimestampMs timestamp,
                                    WorkBudget& budget) {
   charge_bytes(budget, record.node.id.text.size());
   if (record.operation == Operation::kUpsertNode) return apply_upsert(record, timestamp, budget);
-  if (is_suppression(record)) add_suppression(read_suppression(record, timestamp), budget);
+  if (is_suppression(record))
+    add_suppression(record, {timestamp, catalog_->confirmed_gap_ms}, budget);
   if (record.operation != Operation::kDeleteNode) return;
   const NodeKey key = catalog_->make_key(record.node.label, record.node.id);
   for (const auto& [property, end_epoch, column] : periods_) {
@@ -201,7 +203,8 @@ void ReplicatedStore::apply_upsert(const Record& record, TimestampMs timestamp,
               open_epoch_);
   if (const auto* deadlines = find_column({key.label, kSuppressionProperty}, open_epoch_)) {
     const Scalar deadline = deadlines->get_value(make_suppression_key(record.node), open_epoch_);
-    if (!deadline.is_null() && timestamp < deadline.bits) return;
+    const SuppressionTime time{timestamp, catalog_->confirmed_gap_ms};
+    if (!deadline.is_null() && time.precedes_deadline(deadline.bits)) return;
   }
   const auto get_stored = [&](PropertyId property) {
     const ReplicatedColumn* column = find_column({key.label, property}, open_epoch_);
@@ -214,20 +217,42 @@ void ReplicatedStore::apply_upsert(const Record& record, TimestampMs timestamp,
   }
 }
 
-void ReplicatedStore::add_suppression(const Suppression& suppression, WorkBudget& budget) {
-  const auto& [deadline, key] = suppression;
-  ReplicatedColumn& column = ensure_column({key.label, kSuppressionProperty});
-  if (const Scalar old_deadline = column.get_value(key, open_epoch_); !old_deadline.is_null()) {
-    if (old_deadline.bits >= deadline) return;
-    suppressions_.erase({old_deadline.bits, key});
+void ReplicatedStore::add_suppression(const Record& record, const SuppressionTime& time,
+                                      WorkBudget& budget) {
+  auto [deadline, key] = read_suppression(record, time.timestamp);
+  const bool is_relative =
+      catalog_->are_new_deadlines_relative && record.operation == Operation::kDeleteNode;
+  const ReplicatedColumn& column = ensure_column({key.label, kSuppressionProperty});
+  if (const Scalar stored = column.get_value(key, open_epoch_); !stored.is_null()) {
+    const TimestampMs old_deadline = time.resolve_deadline(stored.bits);
+    // A confirmation could move a relative deadline past `old_deadline`.
+    if (old_deadline >= deadline && !is_relative) return;
+    deadline = std::max(deadline, old_deadline);
+    suppressions_.erase({stored.bits, key});
   }
-  column.set_value(key, Scalar::make_timestamp(deadline), open_epoch_, budget);
-  if (deadline < kMaxTimestampMs) suppressions_.insert(suppression);
+  store_deadline(key, is_relative ? time.make_relative_deadline(deadline) : deadline, budget);
 }
 
-void ReplicatedStore::remove_first_suppression(WorkBudget& budget) {
-  const NodeKey key = suppressions_.begin()->key;
-  suppressions_.erase(suppressions_.begin());
+void ReplicatedStore::store_deadline(const NodeKey& key, std::int64_t stored_deadline,
+                                     WorkBudget& budget) {
+  ensure_column({key.label, kSuppressionProperty})
+      .set_value(key, Scalar::make_timestamp(stored_deadline), open_epoch_, budget);
+  if (stored_deadline < kMaxTimestampMs) suppressions_.insert({stored_deadline, key});
+}
+
+std::optional<Suppression> ReplicatedStore::find_ended_suppression(
+    const SuppressionTime& time) const {
+  // The relative deadlines precede the absolute ones.
+  for (const auto first :
+       {suppressions_.begin(), suppressions_.lower_bound({kMinTimestampMs, {}})}) {
+    if (first != suppressions_.end() && !time.precedes_deadline(first->deadline)) return *first;
+  }
+  return std::nullopt;
+}
+
+void ReplicatedStore::remove_suppression(const Suppression& suppression, WorkBudget& budget) {
+  const NodeKey& key = suppression.key;
+  suppressions_.erase(suppression);
   ensure_column({key.label, kSuppressionProperty}).set_value(key, {}, open_epoch_, budget);
   ++removed_suppression_count_;
 }

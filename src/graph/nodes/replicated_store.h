@@ -48,10 +48,10 @@ class ReplicatedStore {
   // See ReplicatedColumn::read_shard.
   void read_shard(const ReplicatedProperty& property, std::size_t shard_index, Epoch epoch,
                   std::vector<ReplicatedColumn::Entry>& entries) const;
-  // True if the suppression key `key` has a deadline after `timestamp` at `epoch`.
-  bool is_suppressed(const NodeKey& key, Epoch epoch, TimestampMs timestamp) const {
+  // True if the suppression key `key` has a deadline after `time` at `epoch`.
+  bool is_suppressed(const NodeKey& key, Epoch epoch, const SuppressionTime& time) const {
     const Scalar deadline = get_value(key, kSuppressionProperty, epoch);
-    return !deadline.is_null() && timestamp < deadline.bits;
+    return !deadline.is_null() && time.precedes_deadline(deadline.bits);
   }
   // Those that have had a suppressed node, at any epoch.
   std::vector<LabelId> list_suppressed_labels() const;
@@ -87,8 +87,10 @@ class ReplicatedStore {
   void apply_change(const Record& record, TimestampMs timestamp, WorkBudget& budget);
   void apply_upsert(const Record& record, TimestampMs timestamp, WorkBudget& budget);
   // Of two deadlines, the later one holds.
-  void add_suppression(const Suppression& suppression, WorkBudget& budget);
-  void remove_first_suppression(WorkBudget& budget);
+  void add_suppression(const Record& record, const SuppressionTime& time, WorkBudget& budget);
+  void store_deadline(const NodeKey& key, std::int64_t stored_deadline, WorkBudget& budget);
+  std::optional<Suppression> find_ended_suppression(const SuppressionTime& time) const;
+  void remove_suppression(const Suppression& suppression, WorkBudget& budget);
   bool has_garbage() const;
   void free_garbage(WorkBudget& budget);
 
@@ -103,7 +105,7 @@ class ReplicatedStore {
   std::uint64_t change_count_ = 0;  // The applied changes of `open_epoch_`.
   std::uint64_t freed_count_ = 0;   // The versions that `open_epoch_` has freed.
   absl::btree_map<Epoch, std::size_t> pin_counts_;
-  absl::btree_set<Suppression> suppressions_;    // Those of `open_epoch_` that have an end.
+  absl::btree_set<Suppression> suppressions_;    // The stored finite deadlines of `open_epoch_`.
   std::uint64_t removed_suppression_count_ = 0;  // By `open_epoch_`.
   PropertyMerger merger_;
 };

@@ -36,7 +36,8 @@ constexpr std::string_view kVersion4Catalog =
     "d00f045054315300000000000103040105000000000000000600000007000304040001010173020103040506"
     "071009010a01016a010b0c01010172"
     "010105000000000000000600000007000000000000040102000000000000000001000000017008"
-    "000101010001440900";
+    "000101010001440900"
+    "0114";
 
 // Neighboring fields of one type have different values, so that swapping them changes the bytes.
 Catalog make_catalog(ClusterVersion cluster_version) {
@@ -143,6 +144,8 @@ TEST(StoredFormatTest, Version4CatalogIsUnchanged) {
                   .has_replaced_schema = true,
                   .record_streams = {"r"}};
   catalog.has_suppressions = true;
+  catalog.are_new_deadlines_relative = true;
+  catalog.confirmed_gap_ms = 10;
   catalog.merging_node = catalog.split_nodes[0].key;
   EXPECT_EQ(absl::BytesToHexString(encode_to_string(catalog)), kVersion4Catalog);
   EXPECT_EQ(get_or_throw(decode_from_string<Catalog>(parse_hex(kVersion4Catalog))), catalog);

@@ -13,8 +13,8 @@ Result<std::uint64_t> count_suppressed_upserts(const Snapshot& snapshot, std::st
   RETURN_IF_ERROR(lookup);
   return static_cast<std::uint64_t>(
       std::ranges::count_if(lookup->upserts, [&](const UpsertKeys& keys) {
-        return snapshot.is_suppressed(keys.node, lookup->timestamp) ||
-               (keys.target && snapshot.is_suppressed(*keys.target, lookup->timestamp));
+        return snapshot.is_suppressed(keys.node, lookup->time) ||
+               (keys.target && snapshot.is_suppressed(*keys.target, lookup->time));
       }));
 }
 
