@@ -8,10 +8,15 @@ from harness.memory_limits import read_memory_bytes, restart_with_limit, skip_un
 from harness.noop_streams import append_noops_until_refused
 
 LIMIT_BYTES = 256 << 20
+# Release 0.2.1 has no budget, and accepts this many streams of a million events within LIMIT_BYTES.
+FULL_MEMORY_STREAM_COUNT = 32
 
 
+@pytest.mark.parametrize("exceeds_budget", [False, True])
 @pytest.mark.parametrize("has_snapshot", [False, True])
-def test_throttled_sequencer_restarts_under_its_limit(start_cluster, has_snapshot: bool) -> None:
+def test_throttled_sequencer_restarts_under_its_limit(
+    start_cluster, has_snapshot: bool, exceeds_budget: bool
+) -> None:
     # The whole log is in one segment, which a start reads at once.
     settings = {"segment_bytes": 128 << 20, "snapshot_interval_ms": 500}
     settings["retention_ms"] = 1000 if has_snapshot else 3_600_000
@@ -30,10 +35,13 @@ def test_throttled_sequencer_restarts_under_its_limit(start_cluster, has_snapsho
 
         wait_until(has_committed_new_epochs, "epochs after the restart")
 
-    restart_sequencer()
-    refusal = append_noops_until_refused(client, stream_count=70)
-    assert refusal is not None and refusal.error_code == "THROTTLED"
-    assert "max_stream_hash_bytes" in refusal.body["error"]["message"]
+    if exceeds_budget:
+        assert append_noops_until_refused(client, FULL_MEMORY_STREAM_COUNT) is None
+    else:
+        restart_sequencer()
+        refusal = append_noops_until_refused(client, stream_count=70)
+        assert refusal is not None and refusal.error_code == "THROTTLED"
+        assert "max_stream_hash_bytes" in refusal.body["error"]["message"]
     for _ in range(2):
         restart_sequencer()
 
