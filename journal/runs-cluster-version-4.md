@@ -1,0 +1,71 @@
+# Scale 5, Kafka, import and suppression at cluster version 4
+
+Do bulk loads, the exact Kafka rules and the count of suppressed upserts hold the peak rates? All runs used otherwise idle 32-core AMD EPYC
+virtual machines with 126 GiB and one disk, shared with the driver. *vCPU wait* is the time for which the host withheld CPUs, summed over them.
+
+## Single runs of `c2dca83b`
+
+| | `--scale 5 --replicas 1` | `--kafka --seconds 20` | `scripts/demo` |
+| --- | --- | --- | --- |
+| Load, s | 173 | 5.7 | 4.4 |
+| Queries/s; events/s | 40,015; 250,000 | 40,022; 250,000 | 20,030; 124,988 |
+| Query p99; staleness p99, ms | 5.2; 30 | 8.3; 696 | 1.8; 14 |
+| Server cores; stolen cores | 21.2; 0.34 | 16.1; 0.05 | 10.6; 0.02 |
+| Failed queries; failed `min_positions` probes | 0; 0 | 0; 142 | 0; 0 |
+| Checked answers; wrong | 48,145; 0 | 16,056; 0 | 6,050; 0 |
+| Wall time; vCPU wait, s | 260; 24 | 62; 1.2 | 34; 0.3 |
+
+## 0.2.1 and `f3405b87`, alternately
+
+Each of three rounds ran all of the following at scale 0.1. The vCPU wait was 63, 29 and 16 s in the rounds of 0.2.1 (152 to 164 s each), and
+84, 6 and 1 s in those of `f3405b87` (about 200 s each), so the tail latencies of the first round say little.
+
+| | 0.2.1 | `f3405b87` |
+| --- | --- | --- |
+| Mapping `authorizations`, µs | 6.57, 6.42, 6.28 | 8.07, 7.87, 7.89 |
+| Mapping `debezium`, µs | 4.74, 4.06, 4.08 | 4.08, 4.14, 4.45 |
+| `import --dry-run`, s | 0.89, 0.85, 0.76 | 0.65, 0.71, 0.68 |
+| `import` through the log, s | 8.4, 9.1, 8.1 | 6.9, 7.7, 7.8 |
+| `import` as a bulk load, s | | 6.0, 6.5, 7.2 |
+| `backup`, s | 1.8, 1.9, 1.8 | 1.7, 1.7, 1.7 |
+| `restore`, s | 9.1, 9.6, 9.2 | 6.1, 6.1, 6.0 |
+
+Every import and restore gave 9,540,000 payments. Each version mapped its own examples, and `authorizations` has grown, so its 23% may not be the code's.
+
+### Suppression
+
+Both servers had the new driver. The last column follows one `delete_node` with `suppress_for`, after which every request counts its suppressed upserts.
+No query failed; answers were not checked.
+
+| | 0.2.1 | `f3405b87` | After a suppression |
+| --- | --- | --- | --- |
+| Peak rates for 8 s: acknowledgement p50, ms | 19.5, 19.5, 19.7 | 32.8, 22.8, 21.8 | 23.3, 25.6, 23.6 |
+| Acknowledgement p99, ms | 36, 40, 51 | 77, 47, 43 | 40, 58, 58 |
+| Query p99, ms | 4.4, 3.4, 4.2 | 14.3, 5.4, 5.1 | 6.0, 6.2, 5.4 |
+| Server cores | 15.1, 14.8, 16.0 | 14.4, 14.5, 14.0 | 14.4, 15.2, 14.6 |
+| Stolen cores | 0.73, 0.02, 0.43 | 3.37, 0.01, 0 | 0.04, 0.14, 0.01 |
+| 1.5 million events/s alone for 5 s: acknowledged, million/s | 1.33, 1.50, 1.49 | 1.39, 1.50, 1.50 | 1.50, 1.50, 1.50 |
+| Acknowledgement p99, ms | 1,262, 516, 315 | 1,212, 483, 504 | 352, 582, 360 |
+| Server cores | 22.8, 22.0, 23.0 | 20.2, 20.8, 19.6 | 20.3, 21.8, 20.8 |
+| Stolen cores | 1.43, 0.02, 0.76 | 1.71, 0.13, 0.01 | 0.01, 0.13, 0.01 |
+
+In the two quiet rounds, counting costs 2 to 3 ms at the median, 11 to 15 ms at p99, and 0.7 cores. Without it, the new version uses 5% less CPU than 0.2.1,
+but its query p99 is 1 to 2 ms higher, and its median acknowledgement 2 to 3 ms. That was not investigated.
+
+### Kafka
+
+`scripts/bench --kafka --seconds 20`, each version with its own driver. The workloads differ: 0.2.1 reads events, and `f3405b87` maps business messages.
+
+| | 0.2.1 | `f3405b87` |
+| --- | --- | --- |
+| Events/s | 246,527, 248,228, 247,905 | 248,710, 250,000, 250,000 |
+| Query p99, ms | 9.7, 7.8, 8.2 | 11.0, 6.5, 6.5 |
+| Staleness p99, ms | 721, 877, 1,245 | 1,081, 1,147, 1,147 |
+| The same in the worst of the first 16 seconds | 115, 116, 118 | 93, 90, 110 |
+| Server cores | 15.7, 15.7, 15.8 | 15.8, 15.3, 15.9 |
+| Stolen cores | 1.18, 0.62, 0.08 | 1.35, 0.01, 0.02 |
+| Failed `min_positions` probes; no other query failed | 289, 261, 278 | 297, 235, 265 |
+| Checked answers, none wrong | 16,060, 16,028, 16,064 | 16,033, 16,043, 16,023 |
+
+In all six runs, ingestion stalled for 0.9 to 1.3 s in the 17th second. The first guess was the brokers' serial garbage collector, but its longest pause
+was 83 ms, at start-up.
