@@ -28,3 +28,6 @@ nor memory bandwidth. Unity builds were not tried, because many files define the
 Every cluster test ran three times. The tests of memory, of the browser, of the packages and of the benchmark runner took about 40% of the stage's 2,523 s of
 test time, and their results depend on time or on the allocator. They now run only in the release build. Retrying failed tests was rejected: CRASH-79 and SEC-13
 were real faults that first showed as flaky tests. A failed test stage no longer ends the run, so one run shows all failures.
+
+On a loaded host, single-threaded model tests took up to five CPU minutes each under ThreadSanitizer, which can find nothing in them; they are now excluded there.
+clang-tidy 22 skips system headers, and took 7.1, 8.7 and 12.1 CPU seconds for three files, against 12.5, 14.8 and 19.8 with version 19. The linter now runs beside the unit tests.
