@@ -69,3 +69,17 @@ but its query p99 is 1 to 2 ms higher, and its median acknowledgement 2 to 3 ms.
 
 In all six runs, ingestion stalled for 0.9 to 1.3 s in the 17th second. The first guess was the brokers' serial garbage collector, but its longest pause
 was 83 ms, at start-up.
+
+The brokers' first log segment reaches 1 GiB at offset 6.23 million, which is in that second. Three more runs of `f3405b87`, on another machine and not
+alternated, had `log.dirs` of `tests/peers/kafka/brokers.py` in `/dev/shm`, and no such stall. So the likely cause is that three brokers flush 1 GiB each to the
+disk that the cluster syncs to. The script still puts them on that disk.
+
+| With the brokers' logs in memory | Measured |
+| --- | --- |
+| Events/s | 249,807, 249,874, 249,997 |
+| Query p99, ms | 7.2, 6.9, 7.2 |
+| Staleness p99; in the 17th second, ms | 152, 70, 76; 80, 85, 83 |
+| Server cores | 17.5, 16.9, 17.4 |
+| Stolen cores; vCPU wait, s | 0.52, 0.25, 0.83; 13, 6, 18 |
+| Failed `min_positions` probes; no other query failed | 5, 0, 0 |
+| Checked answers, none wrong | 16,088, 16,092, 16,035 |
