@@ -68,6 +68,7 @@ A new leader defers the step until it can change the catalog; no test is known t
 
 The last history found it: `mkdir` of `storage/runs` failed with `ENOSPC`, and `create_directories` did not mark that error as a full disk, so the node stopped
 instead of retrying. Nothing was lost, and the node loaded after a restart. Neither a tmpfs nor the simulated disk needs space for a directory.
+The error now has the mark. `test_bulk_load_full_disk.py` uses a tmpfs without free inodes, and fails without it.
 
 ## Strictness of the changed tests
 

@@ -122,7 +122,7 @@ Status PosixFileSystem::create_directories(const std::string& path) {
   }
   if (parent != path) RETURN_IF_ERROR(create_directories(parent));
   if (mkdir(path.c_str(), kDirectoryPermissions) != 0) {
-    const Error failure = make_system_error("create the directory", path);
+    const Error failure = make_write_error("create the directory", path);
     if (!std::filesystem::is_directory(path, error)) return failure;
   }
   return sync_directory(parent);
