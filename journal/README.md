@@ -137,6 +137,8 @@ figures are those of the commits that they describe; [docs/](../docs) has the cu
 - [A gateway reaches the leader through a follower](leader-relay.md)
 - [Six voters for three zones](six-voters.md)
 - [When a query stops waiting for a partition](stopped-partitions.md)
+- [Independent check of cluster version 4](independent-check-of-version-4.md)
+- [Scale 5, Kafka, import and suppression at cluster version 4](runs-cluster-version-4.md)
 
 ## Bugs
 
@@ -307,6 +309,7 @@ One entry for each bug of 0.2.0, and for each that a fix caused: who found it, i
 - [WRONG-76: one expired edge disabled the recognition of a corrected file of 0.2.0](WRONG-76-expired-edges-of-an-unrecorded-file.md)
 - [WRONG-77: an obsolete version of a file hid shifted rows](WRONG-77-shift-after-a-correction.md)
 - [WRONG-78: a moved last row of a file of 0.2.0 was not checked](WRONG-78-moved-last-row-of-0-2-0.md)
+- [WRONG-79: a backup at an unconfirmed time shortens a suppression (open)](WRONG-79-suppression-in-an-unconfirmed-backup.md)
 - [CRASH-1: node deletes aborted every server, and again at each restart](CRASH-1-node-deletes-exhaust-memory.md)
 - [CRASH-2: deleting a hub while memory was short aborted all replicas](CRASH-2-hub-delete-exhausts-memory.md)
 - [CRASH-3: a schema change that added indexes aborted every server](CRASH-3-new-index-exhausts-memory.md)
