@@ -83,3 +83,18 @@ disk that the cluster syncs to. The script still puts them on that disk.
 | Stolen cores; vCPU wait, s | 0.52, 0.25, 0.83; 13, 6, 18 |
 | Failed `min_positions` probes; no other query failed | 5, 0, 0 |
 | Checked answers, none wrong | 16,088, 16,092, 16,035 |
+
+## `25a88fa` and `02896641` on the production profile, alternately
+
+`scripts/bench --profile production --scale 0.25 --seconds 15`, both with five sequencers. No checked answer was wrong.
+
+| | `25a88fa` | `02896641` | Ratio of the medians |
+| --- | --- | --- | --- |
+| Query p99, ms | 46.6, 63.5, 80.9 | 87.0, 15.6, 121.9 | 1.37 |
+| Server cores | 17.4, 17.2, 16.9 | 18.8, 20.6, 17.3 | 1.09 |
+| vCPU wait, s | 265, 110, 104 | 157, 28, 248 | |
+
+The last run of `02896641` reached only 207,000 events/s. The target for both ratios is 1.25: the cores meet it, and p99 misses it.
+The p99 of `02896641` rises with the vCPU wait, so these runs neither show nor exclude a regression.
+
+A second comparison, with `8ea2ec6e` and its six sequencers, gave no runs, because that commit's release build failed.
