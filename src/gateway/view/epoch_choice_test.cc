@@ -57,6 +57,20 @@ class SourceAgeTest : public EpochChoiceTest {
   }
 };
 
+TEST_F(EpochChoiceTest, IgnoresTheStallReportOfAPartitionThatHasCaughtUp) {
+  commit_epochs(50, 10);
+  ASSERT_TRUE(timeline.apply_update(
+      {.previous_epoch = Epoch(50),
+       .closed_epoch = Epoch(10),
+       .saved_epoch = Epoch(10),
+       .health = ClusterHealth{.stalled_partitions = {{PartitionId(0), Epoch(10)}}}},
+      now));
+  EXPECT_TRUE(timeline.is_closing_stalled(now));
+  commit_epochs(51, 50);
+  EXPECT_FALSE(timeline.is_closing_stalled(now));
+  EXPECT_EQ(choose({.max_staleness = 0s}).outcome, EpochOutcome::kAwaitingFreshness);
+}
+
 TEST_F(EpochChoiceTest, WaitsForTheFeedToReachTheFirstConfirmedEpoch) {
   commit_epochs(10, 2, false);
   freshness.add_confirmation({now, Epoch(12)});

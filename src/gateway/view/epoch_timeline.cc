@@ -155,8 +155,13 @@ Epoch EpochTimeline::find_last_equivalent_epoch() const {
 
 bool EpochTimeline::is_closing_stalled(MonotonicTime now) const {
   const TimelineEntry* awaited = find_entry_from(get_durable_epoch() + 1);
+  // The report of a partition that has caught up since arrives only with the next health update.
+  const auto is_still_stalled = [&](const StalledPartition& stalled) {
+    return stalled.newest_durable_epoch >= get_durable_epoch();
+  };
   return awaited != nullptr &&
-         (!health_->stalled_partitions.empty() || now - awaited->receive_time >= kStallThreshold);
+         (std::ranges::any_of(health_->stalled_partitions, is_still_stalled) ||
+          now - awaited->receive_time >= kStallThreshold);
 }
 
 bool EpochTimeline::is_log_stalled(MonotonicTime now) const {
