@@ -238,7 +238,10 @@ def test_committed_epoch_that_does_not_fit_waits_while_the_node_serves(
 
 
 def test_hub_split_that_does_not_fit_is_abandoned(start_limited_cluster) -> None:
-    limited = start_limited_cluster(8, hub_split_updates_per_second=100)
+    # The degree starts the split. A rate could start it during the load, before the limit.
+    limited = start_limited_cluster(
+        8, hub_split_updates_per_second=10**9, hub_split_degree=160_100
+    )
     edges = [(("A", index % 1000), ("A", -2), index) for index in range(160_000)]
     limited.append_events(
         [upsert_edge("NOTED", *edge, **dict.fromkeys(NOTES, f"{edge[2]:0240}")) for edge in edges],
@@ -246,16 +249,18 @@ def test_hub_split_that_does_not_fit_is_abandoned(start_limited_cluster) -> None
     )
     # This leaves 28 MiB above 5/4 of the reserve, and the fragments take about 150 MB.
     limited.limit_growth(read_memory_bytes(limited.get_pid()) // 7 + 32 * MIB)
-    remaining_edges = list(edges)
+    remaining_edges, added_edges = list(edges), []
     log_path = next(limited.cluster.directory.glob(f"**/{limited.cluster.get_leader_id()}.log"))
 
     def delete_edges_until_split_ends() -> bool:
         limited.append_events([delete_edge("NOTED", *remaining_edges.pop()) for _ in range(200)])
+        added_edges.extend([(("A", 0), ("A", -2), -len(added_edges) - n) for n in range(1, 401)])
+        limited.append_events([upsert_edge("NOTED", *edge) for edge in added_edges[-400:]])
         assert "splitting a hub" not in log_path.read_text()
         return "abandoning the splits of 1 hubs" in log_path.read_text()
 
     limited.wait_until(delete_edges_until_split_ends, "end of the split")
-    limited.wait_for_count("(:A {id: -2})<-[:NOTED]-()", len(remaining_edges))
+    limited.wait_for_count("(:A {id: -2})<-[:NOTED]-()", len(remaining_edges + added_edges))
 
 
 def test_freed_heap_memory_stops_counting_against_the_limit(start_limited_cluster) -> None:
