@@ -39,7 +39,8 @@ void HttpServerSettings::visit_settings(SettingVisitor& visitor) {
 }
 
 HttpResponder::~HttpResponder() {
-  if (is_awaited()) send_error(make_error(ErrorCode::kInternal, "the request was not answered"));
+  // A node that stops destroys its main loop's requests while the workers still serve connections.
+  if (is_awaited()) send_error(make_error(ErrorCode::kUnavailable, "the request was not answered"));
 }
 
 void HttpResponder::send_response(const HttpResponse& response) {

@@ -45,7 +45,7 @@ class ResponseSink {
 };
 
 // The right to answer one request, at once or later. Responses leave in request order. A
-// responder may outlive its connection and its server. Destroying it unused answers with 500.
+// responder may outlive its connection and its server. Destroying it unused answers with 503.
 class HttpResponder {
  public:
   HttpResponder(std::shared_ptr<ResponseSink> connection, std::uint64_t request_index)

@@ -170,7 +170,7 @@ TEST_F(HttpServerTest, ConnectionSurvivesRefusedAndUnansweredRequests) {
       "POST /secret HTTP/1.1\r\nContent-Length: 3\r\n\r\nabcGET /drop HTTP/1.1\r\n\r\nGET /a "
       "HTTP/1.1\r\n\r\n");
   EXPECT_THAT(read_until("<GET"),
-              ContainsRegex("401.*WWW-Authenticate: Bearer.*500.*INTERNAL.*<GET /a"));
+              ContainsRegex("401.*WWW-Authenticate: Bearer.*503.*UNAVAILABLE.*<GET /a"));
 }
 
 TEST_F(HttpServerTest, RefusesOversizedAndMalformedRequests) {
