@@ -139,6 +139,7 @@ figures are those of the commits that they describe; [docs/](../docs) has the cu
 - [When a query stops waiting for a partition](stopped-partitions.md)
 - [Independent check of cluster version 4](independent-check-of-version-4.md)
 - [Scale 5, Kafka, import and suppression at cluster version 4](runs-cluster-version-4.md)
+- [Four failures in the first full run of cluster version 4](ci-failures-of-version-4.md)
 
 ## Bugs
 
