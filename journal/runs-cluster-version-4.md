@@ -98,3 +98,16 @@ The last run of `02896641` reached only 207,000 events/s. The target for both ra
 The p99 of `02896641` rises with the vCPU wait, so these runs neither show nor exclude a regression.
 
 A second comparison, with `8ea2ec6e` and its six sequencers, gave no runs, because that commit's release build failed.
+
+### The same comparison on a quiet host
+
+Three alternating runs. The hypervisor withheld 0.5 to 4.6 CPU seconds per run, and no answer was wrong.
+
+| | `25a88fa`, five sequencers | `0738669`, six sequencers | Ratio of the medians; at most 1.25 |
+| --- | --- | --- | --- |
+| Query p99, ms | 14.1, 16.6, 15.1 | 15.9, 14.3, 15.5 | 1.03 |
+| Server cores | 16.4, 17.5, 16.8 | 22.7, 22.5, 22.7 | **1.35, missed** |
+| Staleness p99, ms | 46, 70, 47 | 75, 68, 103 | |
+
+The six cores were not profiled. The candidates are the [fixes of 0.2.1](cost-of-the-fixes.md), which cost 2.8 cores in the standard profile; the sixth sequencer, since the
+one nearly quiet run with five took 20.6; and the workers that the higher load activates.
