@@ -8,3 +8,5 @@
 | The history `disks` | One request got `INTERNAL`, "the request was not answered". By reading: a node whose sync had failed destroyed its pending requests while a worker still served the connection. The logs were lost, so this is not proven. | That error is now a retryable `UNAVAILABLE`. |
 
 **Wrong guess.** That tests which pass on an overloaded host, built with `-O1`, pass on an idle one. The first two had done so, and failed 12 of 16 runs in the release build.
+
+In the next run, `storage_file_fuzzer` found that a checkpoint's catalog could name a time property that does not exist. The loader now checks the new property and label indexes of version 4.

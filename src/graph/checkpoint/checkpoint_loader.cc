@@ -14,16 +14,26 @@ using namespace graph_internal;
 
 namespace {
 
+bool are_properties_usable(const std::vector<PropertyDefinition>& properties) {
+  return properties.size() <= kMaxPropertyCount &&
+         std::ranges::all_of(properties, [&](const PropertyDefinition& property) {
+           return std::max(property.order_property, property.version_property).value <
+                  properties.size();
+         });
+}
+
 // Checks what the store indexes with.
 bool is_catalog_usable(const Catalog& catalog, PartitionId partition) {
   const Schema& schema = catalog.schema;
   const auto is_type_usable = [](const EdgeTypeDefinition& type) {
-    return type.properties.size() <= kMaxPropertyCount &&
+    return are_properties_usable(type.properties) &&
+           (!type.fixed_time_property ||
+            type.fixed_time_property->value < type.properties.size()) &&
            (!type.ttl ||
             (type.ttl->property.value < type.properties.size() && type.ttl->duration_ms >= 0));
   };
   const auto is_label_usable = [](const LabelDefinition& label) {
-    return label.properties.size() <= kMaxPropertyCount;
+    return are_properties_usable(label.properties);
   };
   const auto has_label = [&](const SplitNode& node) {
     return node.key.label.value < schema.labels.size();
@@ -38,7 +48,8 @@ bool is_catalog_usable(const Catalog& catalog, PartitionId partition) {
          std::ranges::all_of(schema.labels, is_label_usable) &&
          std::ranges::all_of(catalog.list_copied_properties(), is_declared) &&
          std::ranges::all_of(catalog.split_nodes, has_label) &&
-         std::ranges::is_sorted(catalog.split_nodes, {}, &SplitNode::key);
+         std::ranges::is_sorted(catalog.split_nodes, {}, &SplitNode::key) &&
+         (!catalog.merging_node || catalog.merging_node->label.value < schema.labels.size());
 }
 
 }  // namespace
