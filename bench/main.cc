@@ -283,7 +283,7 @@ void add_run_options(CLI::App& command, Arguments& arguments) {
                      "Send only this query template; `all`: every template in each HTTP request");
   command.add_flag("--wait-accepted", arguments.requests.waits_for_acceptance_only,
                    "Send events with wait=accepted");
-  // Off by default: the slowest gateway then sets p99. See journal/separate-machines.md.
+  // Off by default: the slowest gateway then sets p99. See journal/design/separate-machines.md.
   command.add_flag("--round-robin", arguments.is_round_robin,
                    "Send queries to the gateways in turn, not to the least busy one");
   add_number("--start-seq", arguments.start_seq, "The stream's accepted_seq before the run");

@@ -5,539 +5,539 @@ figures are those of the commits that they describe; [docs/](../docs) has the cu
 
 | Entry | Subject |
 | --- | --- |
-| [Epoch protocol](epoch-protocol.md) | Ordering input once; sealing, closing and throttling epochs |
-| [Sequencer recovery](sequencer-recovery.md) | Voting safely with a disk that may be old or empty |
-| [Freshness](freshness.md) | Bounding `age_ms` without synchronized clocks; choosing an epoch |
-| [Membership](membership.md) | Adding, draining and replacing nodes under load |
-| [Write-ahead log](write-ahead-log.md) | The durable log of sequencers and storage nodes |
-| [Checkpoints](checkpoints.md) | Bounding the WAL without delaying reads; rebuilding replicas |
-| [Backup](backup.md) | Copying one epoch online; restoring into another partition count |
-| [Adjacency layout](adjacency-layout.md) | Compact edge lists and their versions |
-| [Replicated indexes](replicated-indexes.md) | One copy per server, promotion, and the cost of tombstones |
-| [Hub splitting](hub-splitting.md) | Spreading a hub's edges over all partitions |
-| [Tail and memory tuning](tail-and-memory-tuning.md) | Long steps on a storage loop; memory per process; huge pages |
-| [Query language](query-language.md) | Values, parser and binder |
-| [Query execution](query-execution.md) | Moving rows to the data, in few rounds |
-| [Query CPU cost](query-cpu-cost.md) | Cold state, huge pages, and what did not show on a cluster |
-| [Query batching](query-batching.md) | Overlapping the cache misses of several sub-requests, and merging replies late |
-| [Query slices](query-slices.md) | Growing, sorting and freeing in short steps |
-| [Query breadth](query-breadth.md) | Counts, top-k and rewrites for other shapes of query |
-| [Windows on a hub](hub-windows.md) | Column sketches, sort bounds and batches for long lists |
-| [Scans and grouping](scans-and-grouping.md) | Prefilters; groups that finish in their partition; inline `OPTIONAL MATCH` |
-| [Query path](query-path.md) | What a query costs in the gateway |
-| [Query admission](query-admission.md) | Keeping throughput under overload |
-| [Read scheduling](read-scheduling.md) | Sharing one thread among apply, short reads and scans |
-| [Deadlines](deadlines.md) | What blocked a gateway's event loop, and where that work runs now |
-| [Query overload](query-overload.md) | Bounding the read work of one loop iteration |
-| [Large epochs](large-epochs.md) | A request that exceeded the message limit, and stopped the cluster |
-| [Failover latency](failover-latency.md) | Pacing the backlog of an election; cut-off and slow-disk faults under load |
-| [Hedging](hedging.md) | Choosing replicas, retrying and hedging |
-| [Transport](transport.md) | The event loop, connections between nodes and HTTP framing |
-| [Flush policy](flush-policy.md) | When a gateway writes its sub-requests |
-| [Local transport](local-transport.md) | Unix-domain sockets on one host, and the cost of a wake-up |
-| [Shared-memory reads](shared-memory-reads.md) | Polling instead of sleeping, between nodes on one host |
-| [CPU scheduling](cpu-scheduling.md) | Staggered epochs and short time slices for nodes that share cores |
-| [Transport security](transport-security.md) | Authentication and TLS, and their cost |
-| [Kafka sources](kafka-source.md) | Fencing consumers; counting lag as staleness |
-| [Bolt](bolt.md) | Mapping sessions and transactions to epochs |
-| [Write path](write-path.md) | Apply, versions of a bulk load, the slice cache and restart time |
-| [Resident memory](resident-memory.md) | Every byte of a loaded replica; insert epochs; compaction between sweeps |
-| [Bulk load speed](bulk-load-speed.md) | Why pinning slowed loads, and when a loop leaves its CPU |
-| [Import](import.md) | Validating and resuming CSV loads |
-| [Console](console.md) | A web page without dependencies that shows untrusted values |
-| [Dependencies](dependencies.md) | Libraries used and rejected; packaging |
-| [Simulation](simulation.md) | Deterministic fault tests of the whole system |
-| [Independent check](independent-check.md) | Recorded histories, checked offline against a separate model |
-| [Sanitizers](sanitizers.md) | The whole suite under sanitizers |
-| [Release checks](release-checks.md) | Races in tests; a new machine; the systemd unit |
-| [Benchmark method](benchmark-method.md) | Generating the workload and checking answers |
-| [Pinning in the benchmark](benchmark-cpu-pinning.md) | Why gateways and driver threads get their own cores |
-| [Baseline](baseline.md) | The first end-to-end figures |
-| [Separate machines](separate-machines.md) | Peak load, scaling and 1,000 nodes on a slow network |
-| [Graceful shutdown](graceful-shutdown.md) | Rolling restarts and the loss of a zone |
-| [Admission by cost](admission-by-cost.md) | Separate queues for cheap and costly query texts |
-| [Aggregates on hubs, and spellings that were slow](aggregate-passes-and-spellings.md) | One pass over a list; rewrites of equivalent queries |
-| [CSV cells that are valid but probably wrong](ambiguous-csv.md) | Refusing timestamps and null markers with two readings |
-| [The benchmark's production profile, and its generator and oracle at scale 100](benchmark-production-profile.md) | Data shaped like a real payments graph |
-| [Requests from web pages to a local cluster](browser-requests.md) | Origin and host checks without tokens |
-| [Steps of the wall clock](clock-steps.md) | Keeping a wrong clock from expiring edges |
-| [Comparisons that can never match](comparison-types.md) | An error instead of an empty result |
-| [Bounds on what clients can hold](connection-limits.md) | Unread responses, idle connections and descriptors |
-| [Dictionary codes and packed UUIDs](edge-strings.md) | Compact strings in edge lists |
-| [Removing deleted data from the disks](erasure.md) | A time limit for deleted values in logs and checkpoints |
-| [Rounding once](exact-arithmetic.md) | Averages, deviations and durations |
-| [Comparing the stored graph between replicas](graph-hash.md) | Detecting divergence that equal input does not show |
-| [Hop forwarding](hop-forwarding.md) | Passing rows between storage nodes |
-| [Kafka sources: the same log, the same order](kafka-continuity.md) | Detecting a changed topic; merging its partitions |
-| [Mapping messages to events](kafka-mapping.md) | Consuming a topic without rewriting its producer |
-| [Lists in time order](lists-in-time-order.md) | Windows and totals with random edge ids |
-| [Comparing random queries with Neo4j](neo4j-comparison.md) | A million generated queries, and each disagreement |
-| [Loading a checkpoint on several threads](parallel-checkpoint-load.md) | Restart time of a large replica |
-| [Java's regular expressions on RE2](regular-expressions.md) | Translating the syntax of `=~` |
-| [Throttling on memory, disk space and slow partitions](resource-limits.md) | Stopping growth while deletes and reads go on |
-| [An incomplete restore serves nothing](restore-state.md) | Readiness and epochs during a restore |
-| [Shared readers](shared-readers.md) | Reading one replica from several threads |
-| [Large values in many rows](shared-values.md) | Bounding the copies that a query makes |
-| [Slow and lossy links](slow-links.md) | Timeouts that measure silence |
-| [Stored formats that can change](stored-formats.md) | Versions, migrations and the cluster version |
-| [The sequencers' state with long streams, many streams and large batches](stream-state.md) | Bounding snapshots and replay checks |
-| [State that outlives an abort or a suspension](suspended-rows.md) | Rows of a query that yields or fails |
-| [Ties that no index changes](tie-breaking.md) | A stable order of equal rows |
-| [Named time zones](time-zones.md) | Zone rules in temporal values |
-| [The cost of large values and hot elements](update-costs.md) | Making an event cost its own size |
-| [Workers: one server per host](workers.md) | Replacing pinned processes with threads |
-| [The time of CI](ci-time.md) | Four parallel phases |
-| [Three failing simulation seeds](simulation-seeds-of-0.2.0.md) | Found while fixing the bugs below |
-| [The work that was set aside after 0.2.0](unreleased-work.md) | Where it is, and the bugs that it named |
-| [What the fixes of 0.2.1 cost](cost-of-the-fixes.md) | The checkout workload on 0.2.0 and 0.2.1 |
+| [Epoch protocol](design/epoch-protocol.md) | Ordering input once; sealing, closing and throttling epochs |
+| [Sequencer recovery](design/sequencer-recovery.md) | Voting safely with a disk that may be old or empty |
+| [Freshness](design/freshness.md) | Bounding `age_ms` without synchronized clocks; choosing an epoch |
+| [Membership](design/membership.md) | Adding, draining and replacing nodes under load |
+| [Write-ahead log](design/write-ahead-log.md) | The durable log of sequencers and storage nodes |
+| [Checkpoints](design/checkpoints.md) | Bounding the WAL without delaying reads; rebuilding replicas |
+| [Backup](design/backup.md) | Copying one epoch online; restoring into another partition count |
+| [Adjacency layout](design/adjacency-layout.md) | Compact edge lists and their versions |
+| [Replicated indexes](design/replicated-indexes.md) | One copy per server, promotion, and the cost of tombstones |
+| [Hub splitting](design/hub-splitting.md) | Spreading a hub's edges over all partitions |
+| [Tail and memory tuning](design/tail-and-memory-tuning.md) | Long steps on a storage loop; memory per process; huge pages |
+| [Query language](design/query-language.md) | Values, parser and binder |
+| [Query execution](design/query-execution.md) | Moving rows to the data, in few rounds |
+| [Query CPU cost](design/query-cpu-cost.md) | Cold state, huge pages, and what did not show on a cluster |
+| [Query batching](design/query-batching.md) | Overlapping the cache misses of several sub-requests, and merging replies late |
+| [Query slices](design/query-slices.md) | Growing, sorting and freeing in short steps |
+| [Query breadth](design/query-breadth.md) | Counts, top-k and rewrites for other shapes of query |
+| [Windows on a hub](design/hub-windows.md) | Column sketches, sort bounds and batches for long lists |
+| [Scans and grouping](design/scans-and-grouping.md) | Prefilters; groups that finish in their partition; inline `OPTIONAL MATCH` |
+| [Query path](design/query-path.md) | What a query costs in the gateway |
+| [Query admission](design/query-admission.md) | Keeping throughput under overload |
+| [Read scheduling](design/read-scheduling.md) | Sharing one thread among apply, short reads and scans |
+| [Deadlines](design/deadlines.md) | What blocked a gateway's event loop, and where that work runs now |
+| [Query overload](design/query-overload.md) | Bounding the read work of one loop iteration |
+| [Large epochs](design/large-epochs.md) | A request that exceeded the message limit, and stopped the cluster |
+| [Failover latency](design/failover-latency.md) | Pacing the backlog of an election; cut-off and slow-disk faults under load |
+| [Hedging](design/hedging.md) | Choosing replicas, retrying and hedging |
+| [Transport](design/transport.md) | The event loop, connections between nodes and HTTP framing |
+| [Flush policy](design/flush-policy.md) | When a gateway writes its sub-requests |
+| [Local transport](design/local-transport.md) | Unix-domain sockets on one host, and the cost of a wake-up |
+| [Shared-memory reads](design/shared-memory-reads.md) | Polling instead of sleeping, between nodes on one host |
+| [CPU scheduling](design/cpu-scheduling.md) | Staggered epochs and short time slices for nodes that share cores |
+| [Transport security](design/transport-security.md) | Authentication and TLS, and their cost |
+| [Kafka sources](design/kafka-source.md) | Fencing consumers; counting lag as staleness |
+| [Bolt](design/bolt.md) | Mapping sessions and transactions to epochs |
+| [Write path](design/write-path.md) | Apply, versions of a bulk load, the slice cache and restart time |
+| [Resident memory](design/resident-memory.md) | Every byte of a loaded replica; insert epochs; compaction between sweeps |
+| [Bulk load speed](design/bulk-load-speed.md) | Why pinning slowed loads, and when a loop leaves its CPU |
+| [Import](design/import.md) | Validating and resuming CSV loads |
+| [Console](design/console.md) | A web page without dependencies that shows untrusted values |
+| [Dependencies](design/dependencies.md) | Libraries used and rejected; packaging |
+| [Simulation](design/simulation.md) | Deterministic fault tests of the whole system |
+| [Independent check](design/independent-check.md) | Recorded histories, checked offline against a separate model |
+| [Sanitizers](design/sanitizers.md) | The whole suite under sanitizers |
+| [Release checks](design/release-checks.md) | Races in tests; a new machine; the systemd unit |
+| [Benchmark method](design/benchmark-method.md) | Generating the workload and checking answers |
+| [Pinning in the benchmark](design/benchmark-cpu-pinning.md) | Why gateways and driver threads get their own cores |
+| [Baseline](design/baseline.md) | The first end-to-end figures |
+| [Separate machines](design/separate-machines.md) | Peak load, scaling and 1,000 nodes on a slow network |
+| [Graceful shutdown](design/graceful-shutdown.md) | Rolling restarts and the loss of a zone |
+| [Admission by cost](design/admission-by-cost.md) | Separate queues for cheap and costly query texts |
+| [Aggregates on hubs, and spellings that were slow](design/aggregate-passes-and-spellings.md) | One pass over a list; rewrites of equivalent queries |
+| [CSV cells that are valid but probably wrong](design/ambiguous-csv.md) | Refusing timestamps and null markers with two readings |
+| [The benchmark's production profile, and its generator and oracle at scale 100](design/benchmark-production-profile.md) | Data shaped like a real payments graph |
+| [Requests from web pages to a local cluster](design/browser-requests.md) | Origin and host checks without tokens |
+| [Steps of the wall clock](design/clock-steps.md) | Keeping a wrong clock from expiring edges |
+| [Comparisons that can never match](design/comparison-types.md) | An error instead of an empty result |
+| [Bounds on what clients can hold](design/connection-limits.md) | Unread responses, idle connections and descriptors |
+| [Dictionary codes and packed UUIDs](design/edge-strings.md) | Compact strings in edge lists |
+| [Removing deleted data from the disks](design/erasure.md) | A time limit for deleted values in logs and checkpoints |
+| [Rounding once](design/exact-arithmetic.md) | Averages, deviations and durations |
+| [Comparing the stored graph between replicas](design/graph-hash.md) | Detecting divergence that equal input does not show |
+| [Hop forwarding](design/hop-forwarding.md) | Passing rows between storage nodes |
+| [Kafka sources: the same log, the same order](design/kafka-continuity.md) | Detecting a changed topic; merging its partitions |
+| [Mapping messages to events](design/kafka-mapping.md) | Consuming a topic without rewriting its producer |
+| [Lists in time order](design/lists-in-time-order.md) | Windows and totals with random edge ids |
+| [Comparing random queries with Neo4j](design/neo4j-comparison.md) | A million generated queries, and each disagreement |
+| [Loading a checkpoint on several threads](design/parallel-checkpoint-load.md) | Restart time of a large replica |
+| [Java's regular expressions on RE2](design/regular-expressions.md) | Translating the syntax of `=~` |
+| [Throttling on memory, disk space and slow partitions](design/resource-limits.md) | Stopping growth while deletes and reads go on |
+| [An incomplete restore serves nothing](design/restore-state.md) | Readiness and epochs during a restore |
+| [Shared readers](design/shared-readers.md) | Reading one replica from several threads |
+| [Large values in many rows](design/shared-values.md) | Bounding the copies that a query makes |
+| [Slow and lossy links](design/slow-links.md) | Timeouts that measure silence |
+| [Stored formats that can change](design/stored-formats.md) | Versions, migrations and the cluster version |
+| [The sequencers' state with long streams, many streams and large batches](design/stream-state.md) | Bounding snapshots and replay checks |
+| [State that outlives an abort or a suspension](design/suspended-rows.md) | Rows of a query that yields or fails |
+| [Ties that no index changes](design/tie-breaking.md) | A stable order of equal rows |
+| [Named time zones](design/time-zones.md) | Zone rules in temporal values |
+| [The cost of large values and hot elements](design/update-costs.md) | Making an event cost its own size |
+| [Workers: one server per host](design/workers.md) | Replacing pinned processes with threads |
+| [The time of CI](design/ci-time.md) | Four parallel phases |
+| [Three failing simulation seeds](design/simulation-seeds-of-0.2.0.md) | Found while fixing the bugs below |
+| [The work that was set aside after 0.2.0](design/unreleased-work.md) | Where it is, and the bugs that it named |
+| [What the fixes of 0.2.1 cost](design/cost-of-the-fixes.md) | The checkout workload on 0.2.0 and 0.2.1 |
 
 ## After 0.2.1
 
-- [The driver and the oracle at full size and at high event rates](benchmark-driver-limits.md)
-- [Building a partition from runs](bulk-builder.md)
-- [Bulk loads under the rules of 0.2.1](bulk-load-invariants.md)
-- [The bulk load protocol](bulk-load.md)
-- [Upserts with if_exists](conditional-upserts.md)
-- [The console: one request's result under another's text, and one id read as another](console-attribution.md)
-- [CSV: rules in place of guesses about quotes, headers and columns](csv-rules.md)
-- [Distinct neighbours of a hub](distinct-neighbors.md)
-- [An edge's id comes from its row](edge-ids-from-rows.md)
-- [The empty string is no new id](empty-ids.md)
-- [From acceptance to a readable epoch](epoch-latency.md)
-- [400 million nodes and 12 billion edges](full-size.md)
-- [Hub merging](hub-merging.md)
-- [Mapping a source's messages on several threads](kafka-converter-pool.md)
-- [A Kafka source halts instead of guessing](kafka-halts.md)
-- [Node deletes in a topic with several partitions](kafka-node-deletes.md)
-- [Sharing a topic's partitions among gateways](kafka-shared-partitions.md)
-- [Mappings: reading an absent field is an error](mapping-absent-fields.md)
-- [Mappings: binary keys and units of time](mapping-formats-and-units.md)
-- [Merge rules](merge-rules.md)
-- [Merging 25a88fa onto 0.2.1](merging-unreleased-work.md)
-- [Further spellings of Neo4j 5](neo4j-spellings.md)
-- [Copying a replica from several peers](parallel-replica-copy.md)
-- [Splitting the pipeline, and the queries that lose to PostgreSQL](pipeline-split.md)
-- [The planner's rules and their thresholds](planner-rules.md)
-- [Where the production profile spends CPU and memory](production-profile-costs.md)
-- [Quantified path patterns](quantified-paths.md)
-- [A recovery refuses whatever its files do not prove](recovery-rule.md)
-- [A repeated event is skipped only if it was compared](replay-rule.md)
-- [Benchmark runs of version 0.1.0](runs-0.1.0.md)
-- [Benchmark runs of version 0.2.0](runs-0.2.0.md)
-- [Schema changes that delete data](schema-changes.md)
-- [Intervals and queue bounds of the sequencers](sequencer-parameters.md)
-- [Import, restore and backup by several processes](sharded-tools.md)
-- [Comparing a property that has several types](single-type-comparisons.md)
-- [Thresholds of the storage engine and its checkpoints](storage-parameters.md)
-- [Deletes with suppress_for](suppression.md)
-- [Reading at an unconfirmed time](unconfirmed-time.md)
-- [A URL was taken for a local path](url-locations.md)
-- [All features in one simulated run](combined-simulation.md)
-- [An independent test of the input rules](input-rules-test.md)
-- [A gateway reaches the leader through a follower](leader-relay.md)
-- [Six voters for three zones](six-voters.md)
-- [When a query stops waiting for a partition](stopped-partitions.md)
-- [Independent check of cluster version 4](independent-check-of-version-4.md)
-- [Scale 5, Kafka, import and suppression at cluster version 4](runs-cluster-version-4.md)
-- [Four failures in the first full run of cluster version 4](ci-failures-of-version-4.md)
+- [The driver and the oracle at full size and at high event rates](design/benchmark-driver-limits.md)
+- [Building a partition from runs](design/bulk-builder.md)
+- [Bulk loads under the rules of 0.2.1](design/bulk-load-invariants.md)
+- [The bulk load protocol](design/bulk-load.md)
+- [Upserts with if_exists](design/conditional-upserts.md)
+- [The console: one request's result under another's text, and one id read as another](design/console-attribution.md)
+- [CSV: rules in place of guesses about quotes, headers and columns](design/csv-rules.md)
+- [Distinct neighbours of a hub](design/distinct-neighbors.md)
+- [An edge's id comes from its row](design/edge-ids-from-rows.md)
+- [The empty string is no new id](design/empty-ids.md)
+- [From acceptance to a readable epoch](design/epoch-latency.md)
+- [400 million nodes and 12 billion edges](design/full-size.md)
+- [Hub merging](design/hub-merging.md)
+- [Mapping a source's messages on several threads](design/kafka-converter-pool.md)
+- [A Kafka source halts instead of guessing](design/kafka-halts.md)
+- [Node deletes in a topic with several partitions](design/kafka-node-deletes.md)
+- [Sharing a topic's partitions among gateways](design/kafka-shared-partitions.md)
+- [Mappings: reading an absent field is an error](design/mapping-absent-fields.md)
+- [Mappings: binary keys and units of time](design/mapping-formats-and-units.md)
+- [Merge rules](design/merge-rules.md)
+- [Merging 25a88fa onto 0.2.1](design/merging-unreleased-work.md)
+- [Further spellings of Neo4j 5](design/neo4j-spellings.md)
+- [Copying a replica from several peers](design/parallel-replica-copy.md)
+- [Splitting the pipeline, and the queries that lose to PostgreSQL](design/pipeline-split.md)
+- [The planner's rules and their thresholds](design/planner-rules.md)
+- [Where the production profile spends CPU and memory](design/production-profile-costs.md)
+- [Quantified path patterns](design/quantified-paths.md)
+- [A recovery refuses whatever its files do not prove](design/recovery-rule.md)
+- [A repeated event is skipped only if it was compared](design/replay-rule.md)
+- [Benchmark runs of version 0.1.0](design/runs-0.1.0.md)
+- [Benchmark runs of version 0.2.0](design/runs-0.2.0.md)
+- [Schema changes that delete data](design/schema-changes.md)
+- [Intervals and queue bounds of the sequencers](design/sequencer-parameters.md)
+- [Import, restore and backup by several processes](design/sharded-tools.md)
+- [Comparing a property that has several types](design/single-type-comparisons.md)
+- [Thresholds of the storage engine and its checkpoints](design/storage-parameters.md)
+- [Deletes with suppress_for](design/suppression.md)
+- [Reading at an unconfirmed time](design/unconfirmed-time.md)
+- [A URL was taken for a local path](design/url-locations.md)
+- [All features in one simulated run](design/combined-simulation.md)
+- [An independent test of the input rules](design/input-rules-test.md)
+- [A gateway reaches the leader through a follower](design/leader-relay.md)
+- [Six voters for three zones](design/six-voters.md)
+- [When a query stops waiting for a partition](design/stopped-partitions.md)
+- [Independent check of cluster version 4](design/independent-check-of-version-4.md)
+- [Scale 5, Kafka, import and suppression at cluster version 4](design/runs-cluster-version-4.md)
+- [Four failures in the first full run of cluster version 4](design/ci-failures-of-version-4.md)
 
 ## Bugs
 
 One entry for each bug of 0.2.0, and for each that a fix caused: who found it, its cause, the fix and its test. The README lists the
 [open ones](../README.md#known-issues).
 
-- [LOSS-1: one host's disk held two sequencers](LOSS-1-quorum-of-failure-domains.md)
-- [LOSS-2: a starting gateway acknowledged events during a restore](LOSS-2-events-during-restore.md)
-- [LOSS-3: a schema applied during a restore swapped the restored properties](LOSS-3-schema-during-restore.md)
-- [LOSS-4: survivors of a re-created cluster joined the new one](LOSS-4-log-id.md)
-- [LOSS-5: a replaced host gave a minority a quorum](LOSS-5-superseded-sequencer.md)
-- [LOSS-6: a stopped sequencer kept voting for its wrong time](LOSS-6-stopped-sequencer-clock.md)
-- [LOSS-7: wrong clocks expired edges for good](LOSS-7-large-clock-steps.md)
-- [LOSS-8: a move back to a former host deleted the only replica](LOSS-8-move-back.md)
-- [LOSS-9: a corrupt `topology` file deleted the only checkpoint](LOSS-9-corrupt-topology.md)
-- [LOSS-10: two backups into one directory left a corrupt one](LOSS-10-overlapping-backups.md)
-- [LOSS-11: an old disk forked a group that grew from one member](LOSS-11-disk-from-before-growth.md)
-- [LOSS-12: HTTP events moved a Kafka source's offset](LOSS-12-http-events-move-offset.md)
-- [LOSS-13: a backup omitted most of a Kafka source's state](LOSS-13-source-state-in-backups.md)
-- [LOSS-14: a truncation before a partition's first message went unnoticed](LOSS-14-anchor-before-start.md)
-- [LOSS-15: changing `cleanup.policy` hid compacted messages](LOSS-15-gaps-need-proof.md)
-- [LOSS-16: `"latest"` skipped messages after a `DELETE` or a restore](LOSS-16-latest-after-delete.md)
-- [LOSS-17: a change of topic raced with the first saved offset](LOSS-17-topic-change-race.md)
-- [LOSS-18: a missing field erased a stored property](LOSS-18-missing-mapping-field.md)
-- [LOSS-19: a mapping skipped every message and looked healthy](LOSS-19-undecided-conditions.md)
-- [LOSS-20: data after a gzip member was dropped](LOSS-20-data-after-gzip.md)
-- [LOSS-21: a stray quote absorbed rows](LOSS-21-stray-quote-absorbs-rows.md)
-- [LOSS-22: `import` took overwritten rows as loaded](LOSS-22-import-skips-overwritten-rows.md)
-- [LOSS-23: `import` overwrote other data without `--force`](LOSS-23-import-overwrites-without-force.md)
-- [LOSS-24: different events under old seqs were acknowledged and dropped](LOSS-24-different-events-under-old-seq.md)
-- [LOSS-25: two producers reported success for events that were not saved](LOSS-25-early-success-of-producers.md)
-- [LOSS-26: a flipped bit in a sole sequencer's last frame dropped an accepted event](LOSS-26-corrupt-last-frame.md)
-- [LOSS-27: diverged replicas kept answering, or outvoted the intact one](LOSS-27-divergence-without-majority.md)
-- [LOSS-28: fresh results lacked an event that preceded its schema change](LOSS-28-quarantine-before-schema-change.md)
-- [LOSS-29: two old sequencer disks, or the override, replaced acknowledged epochs](LOSS-29-storage-ahead-of-log.md)
-- [LOSS-30: tombstones and truncations were skipped silently](LOSS-30-silent-skips.md)
-- [LOSS-31: a full disk could cost a checkpoint, and a power loss a new directory](LOSS-31-unsynced-topology-and-directory.md)
-- [LOSS-32: an abandoned source command ran later](LOSS-32-late-source-commands.md)
-- [LOSS-33: an extended file overwrote a later import's edges](LOSS-33-extended-file-overwrites-later-import.md)
-- [LOSS-34: above 1,000 streams, idle ones were invisible](LOSS-34-idle-streams-above-1000.md)
-- [LOSS-35: a corrupt base offset made a source skip messages](LOSS-35-corrupt-base-offset.md)
-- [LOSS-36: a network delay during a move back deleted the only replica](LOSS-36-delayed-move-back.md)
-- [LOSS-37: cutting off the target of a move back deleted the only replica](LOSS-37-cut-off-move-back.md)
-- [LOSS-38: one large source made a backup unrestorable](LOSS-38-large-source-in-backup.md)
-- [LOSS-39: a zeroed last block of a sole sequencer's log dropped acknowledged events](LOSS-39-zeroed-last-block.md)
-- [LOSS-40: empty nodes copied a surviving sequencer of 0.2.0](LOSS-40-survivor-of-old-release.md)
-- [LOSS-41: with epoch time days ahead of the clocks, new TTL edges were acknowledged and never visible](LOSS-41-epoch-time-ahead.md)
-- [LOSS-42: a sequencer with a corrected clock voted for its former step](LOSS-42-corrected-clock-vote.md)
-- [LOSS-43: failed conversions and renamed nested fields still went unnoticed](LOSS-43-nested-fields-and-conversions.md)
-- [LOSS-44: `--first-row-number` inside another file's ids overwrote its edges](LOSS-44-first-number-inside-another-file.md)
-- [LOSS-45: a text alternative hid a comparison of text with a number](LOSS-45-text-alternative.md)
-- [LOSS-46: R's quoted text `"NA"` was stored as null](LOSS-46-quoted-text-became-null.md)
-- [LOSS-47: a doubled quote between two stray quotes hid the absorbed rows](LOSS-47-doubled-quote-hid-absorbed-rows.md)
-- [LOSS-48: a data row equal to the title was skipped in concatenated files](LOSS-48-row-equal-to-a-title.md)
-- [LOSS-49: a renamed field disabled one entry of a mapping silently](LOSS-49-undecided-entry.md)
-- [LOSS-50: an upsert that followed a node delete was dropped](LOSS-50-later-upsert-is-dropped.md)
-- [LOSS-51: a failed conversion in a list comprehension skipped messages silently](LOSS-51-failed-conversion-in-list-filter.md)
-- [LOSS-52: a former replica counted as proof in a doubtful election](LOSS-52-former-replica-as-proof.md)
-- [LOSS-53: a renamed field in a quantifier with two operands skipped messages silently](LOSS-53-renamed-field-beside-another-operand.md)
-- [LOSS-54: an unrelated comparison disabled a mapping's type check](LOSS-54-unrelated-comparison-disables-check.md)
-- [LOSS-55: a renamed field in a derived list skipped messages silently](LOSS-55-renamed-field-in-derived-list.md)
-- [LOSS-56: a numbered import after a recovery overwrote edges](LOSS-56-row-numbers-after-recovery.md)
-- [LOSS-57: a recovery counted a replica whose WAL it had discarded](LOSS-57-replica-without-its-wal.md)
-- [LOSS-58: a recovery took the graph of an earlier cluster](LOSS-58-directory-of-an-earlier-cluster.md)
-- [LOSS-59: a source that was created again after a recovery skipped the outage](LOSS-59-latest-after-recovery.md)
-- [LOSS-60: after `backup recover --position`, different events under old seqs were dropped](LOSS-60-replay-below-a-given-position.md)
-- [LOSS-61: a replayed node delete removed a later edge](LOSS-61-replayed-delete-passes-an-edge.md)
-- [LOSS-62: a replayed upsert re-created an expired edge without its other properties](LOSS-62-replay-after-expiry.md)
-- [LOSS-63: a CASE with a computed default erased a stored value](LOSS-63-case-with-a-computed-default.md)
-- [LOSS-64: a field that one list element lacked erased a stored value](LOSS-64-missing-field-in-one-element.md)
-- [LOSS-65: quarantined messages were replayed against their timestamps](LOSS-65-replay-against-timestamps.md)
-- [LOSS-66: `backup recover` does not refuse one old and one lagging replica of three](LOSS-66-recovery-from-old-and-lagging-replicas.md)
-- [LOSS-67: a numbered import overwrote edges that 0.2.0 had loaded from an `id` column](LOSS-67-row-numbers-after-upgrade.md)
-- [LOSS-68: a replay omitted a quarantined upsert for an upsert that the source had dropped](LOSS-68-replay-after-a-dropped-upsert.md)
-- [LOSS-69: a numbered import of two edge types overwrote edges that 0.2.0 had loaded from an `id` column](LOSS-69-two-types-after-upgrade.md)
-- [LOSS-70: the suggested `--first-row-number` for an extended file overwrote edges that 0.2.0 had loaded from an `id` column](LOSS-70-extended-file-after-upgrade.md)
-- [LOSS-71: the number that `import` suggested for new edges overwrote edges that 0.2.0 had loaded from an `id` column](LOSS-71-suggested-number-after-upgrade.md)
-- [LOSS-72: correcting the second file of a numbered import by 0.2.0 overwrote the first file's edges](LOSS-72-second-file-after-upgrade.md)
-- [LOSS-73: the advice for extended files of 0.2.0 overwrote the next import's edges](LOSS-73-advice-for-extended-files.md)
-- [LOSS-74: after a correction, the next numbered import overwrote edges of 0.1.0](LOSS-74-numbers-after-a-correction.md)
-- [LOSS-75: the number suggested for a replacement reached unrecorded ids](LOSS-75-suggested-number-below-a-file.md)
-- [LOSS-76: the advice for two corrected files of 0.2.0 overwrote the file between them](LOSS-76-advice-for-several-files.md)
-- [LOSS-77: beside a live stream, `import` checked no edge ids](LOSS-77-force-beside-a-live-stream.md)
-- [LOSS-78: an unrelated missing field hid an explicit null](LOSS-78-selected-explicit-null.md)
-- [LOSS-79: a changed edge counted as proof of a file's numbers](LOSS-79-offset-of-a-changed-edge.md)
-- [LOSS-80: an extended file of 0.1.0 overwrites the next file's edges](LOSS-80-extended-file-of-0-1-0.md)
-- [LOSS-81: a moved last row proved a wrong offset](LOSS-81-offset-proved-by-the-last-row.md)
-- [LOSS-82: a map projection of a missing object removed a property](LOSS-82-map-projection-of-a-missing-object.md)
-- [LOSS-83: in a `coalesce`, a missing parent in an unselected member hides an explicit null](LOSS-83-missing-parent-in-an-unselected-member.md)
-- [WRONG-1: a deposed Kafka leader made stale data look fresh](WRONG-1-deposed-kafka-leader.md)
-- [WRONG-2: a gateway whose clocks stood still served old data as fresh](WRONG-2-frozen-gateway.md)
-- [WRONG-3: deleted nodes returned after a halt or an added partition](WRONG-3-node-deletes-after-halt.md)
-- [WRONG-4: `WITH DISTINCT *` without variables made a row from no rows](WRONG-4-distinct-without-variables.md)
-- [WRONG-5: `ORDER BY` applied an expression twice if its alias shadowed its variable](WRONG-5-shadowed-sort-key.md)
-- [WRONG-6: A storage node evaluated `epochgraph.age_ms()` as 0](WRONG-6-age-on-storage-node.md)
-- [WRONG-7: Seven kinds of typing error matched nothing](WRONG-7-typing-errors.md)
-- [WRONG-8: `""` was an id, and `--null` ignored quoted cells](WRONG-8-quoted-empty-ids-and-nulls.md)
-- [WRONG-9: `--number-rows` stored every edge twice](WRONG-9-numbered-rows-stored-twice.md)
-- [WRONG-10: a Bolt session's epoch decreased after an uncommitted transaction](WRONG-10-bolt-session-after-rollback.md)
-- [WRONG-11: an HTTP client's epoch decreased on a new connection](WRONG-11-epoch-after-reconnect.md)
-- [WRONG-12: a query missed a write that the same gateway had acknowledged](WRONG-12-worker-misses-acknowledged-write.md)
-- [WRONG-13: corrected `brokers` kept the old watermark](WRONG-13-watermark-after-broker-change.md)
-- [WRONG-14: a topic of almost only invalid messages counted as fresh](WRONG-14-invalid-counts.md)
-- [WRONG-15: skewed timestamps reorder a node delete](WRONG-15-order-across-partitions.md)
-- [WRONG-16: file structure became data, and ids changed between files](WRONG-16-file-structure-becomes-data.md)
-- [WRONG-17: release 0.1.0 started on a newer WAL](WRONG-17-directory-version.md)
-- [WRONG-18: local commands acted on another cluster with the same ports](WRONG-18-local-cluster-ports.md)
-- [WRONG-19: the console and its exports stated wrong facts](WRONG-19-console-states-wrong-facts.md)
-- [WRONG-20: `query` and `shell` ignored parts of their input](WRONG-20-command-line-ignores-input.md)
-- [WRONG-20: a repeated `restore` reported a graph that the cluster no longer had](WRONG-20-repeated-restore.md)
-- [WRONG-21: a mapping's `datetime()` of a map was the message's time](WRONG-21-mapping-datetime-of-map.md)
-- [WRONG-21: Truncation selected the second midnight, and an override changed other fields](WRONG-21-temporal-truncation-and-overrides.md)
-- [WRONG-22: Calls of `rand()` were not independent](WRONG-22-dependent-rand-calls.md)
-- [WRONG-23: Results that depended on the order of replies, and undocumented differences](WRONG-23-equal-values-and-accepted-differences.md)
-- [WRONG-23: One query mixed the time zone rules of several nodes](WRONG-23-time-zone-rules.md)
-- [WRONG-24: A whole float that is no parameter counted as an integer](WRONG-24-whole-floats.md)
-- [WRONG-25: `round(-0.0)` was negative](WRONG-25-round-negative-zero.md)
-- [WRONG-26: The duration between two times of day had days](WRONG-26-duration-between-times.md)
-- [WRONG-27: the recovery from a halt moved an unread partition back to offset 0](WRONG-27-forgotten-start-offset.md)
-- [WRONG-28: frequent epochs took epoch time ahead of correct clocks](WRONG-28-epochs-outrun-clocks.md)
-- [WRONG-29: corrected `brokers` ignored `"latest"`](WRONG-29-latest-on-corrected-brokers.md)
-- [WRONG-30: a literal zone in `--timestamp-format` was ignored](WRONG-30-literal-zone-in-format.md)
-- [WRONG-31: `:param card => 'c-9'` set the wrong text](WRONG-31-arrow-parameter.md)
-- [WRONG-32: a late confirmation duplicated numbered edges](WRONG-32-late-confirmation.md)
-- [WRONG-33: Six variants of WRONG-7 still matched nothing](WRONG-33-further-typing-errors.md)
-- [WRONG-34: after a reboot with clocks behind the log, a late time was answered as right](WRONG-34-clocks-behind-the-log.md)
-- [WRONG-35: a mapping ignored an explicit null (never released)](WRONG-35-explicit-null-ignored.md)
-- [WRONG-36: a renamed export with one more column was stored twice](WRONG-36-added-column-duplicates-edges.md)
-- [WRONG-37: a mapping ignored an explicit null in CASE and coalesce (never released)](WRONG-37-explicit-null-in-case-and-coalesce.md)
-- [WRONG-38: one verified clock made a late time count as right for 32 s](WRONG-38-one-verified-clock.md)
-- [WRONG-39: the overlap of two numbered exports was stored twice](WRONG-39-overlapping-export-was-stored-twice.md)
-- [WRONG-40: literal zones such as `utc` and `_UTC` lost to `--timezone`](WRONG-40-literal-zone-spellings.md)
-- [WRONG-41: a restore that 0.1.0 left incomplete was served after the upgrade](WRONG-41-interrupted-restore-of-0.1.0.md)
-- [WRONG-42: an abandoned `nodes` command ran later](WRONG-42-late-membership-command.md)
-- [WRONG-43: a minority of slow clocks set the time of a new cluster](WRONG-43-slow-clocks-at-creation.md)
-- [WRONG-44: five typing errors matched nothing if `WHERE` gave the label](WRONG-44-labels-in-where.md)
-- [WRONG-45: with one sequencer down, a paused leader's clock counted twice](WRONG-45-frozen-leader-votes-twice.md)
-- [WRONG-46: overlapping numbered files of one command, or with an added column, were stored twice](WRONG-46-overlaps-within-a-command.md)
-- [WRONG-47: fields, unwound ids and alternatives still matched nothing before a later label](WRONG-47-late-label-variants.md)
-- [WRONG-48: unknown spellings of a literal zone were ignored](WRONG-48-unknown-literal-zones.md)
-- [WRONG-49: the replay of a quarantined message overwrote later writes of other streams (never released)](WRONG-49-replay-overwrites-other-streams.md)
-- [WRONG-50: a node delete passed an invalid upsert behind an open transaction (never released)](WRONG-50-invalid-message-behind-transaction.md)
-- [WRONG-51: a field of an unwound parameter still matched nothing before a later label](WRONG-51-unwound-fields.md)
-- [WRONG-52: with the role `ingest`, an excerpt of two files was stored twice](WRONG-52-excerpt-of-two-files.md)
-- [WRONG-53: the console's old values of a new match were not those of the baseline epoch](WRONG-53-baseline-of-new-matches.md)
-- [WRONG-54: a replay overwrote HTTP events of the stream `NAME/replayed-quarantine` (never released)](WRONG-54-http-events-in-the-replay-stream.md)
-- [WRONG-55: a literal date behind a colon was read as an offset](WRONG-55-literal-date-as-offset.md)
-- [WRONG-56: a second timestamp column hid an overlap or an excerpt](WRONG-56-second-timestamp.md)
-- [WRONG-57: while most sequencer disks stalled, an old epoch had age 0](WRONG-57-stalled-log-is-fresh.md)
-- [WRONG-58: the replay of a quarantined delete applied skipped messages (never released)](WRONG-58-replay-of-skipped-messages.md)
-- [WRONG-59: a replayed node delete ignored timestamps (never released)](WRONG-59-replayed-delete-across-partitions.md)
-- [WRONG-60: `<>` with an impossible type is not checked after a label test](WRONG-60-inequality-after-label-test.md)
-- [WRONG-61: files of other days decided whether a file is an excerpt](WRONG-61-files-of-other-periods.md)
-- [WRONG-62: `=~` was wrong for an alternative of one letter in both cases](WRONG-62-alternative-of-one-letter.md)
-- [WRONG-63: after `backup recover`, a repeated numbered import stored its edges twice](WRONG-63-import-after-recovery.md)
-- [WRONG-64: a replayed upsert re-created a deleted node](WRONG-64-replay-after-a-delete.md)
-- [WRONG-65: a step limit or an error in a guard disabled the typing check](WRONG-65-failed-guard-disables-check.md)
-- [WRONG-66: `any()` in one `UNION` branch disabled the typing check of another](WRONG-66-quantifier-in-another-branch.md)
-- [WRONG-67: the suggested `--first-row-number` stored files twice if their numbers were not adjacent](WRONG-67-files-with-a-gap.md)
-- [WRONG-68: a correction was misnumbered if 0.2.0 had numbered the file after one with an `id` column](WRONG-68-offset-after-an-id-column.md)
-- [WRONG-69: files that resemble or overlap those of 0.1.0 or 0.2.0 were stored twice](WRONG-69-similar-files-of-earlier-releases.md)
-- [WRONG-70: a start offset above an open transaction was forgotten](WRONG-70-start-offset-above-open-transaction.md)
-- [WRONG-71: a common input of two `UNION` branches disabled a typing check](WRONG-71-common-input-of-another-branch.md)
-- [WRONG-72: a temporal component and a nested comparison of an alias were not checked](WRONG-72-temporal-components-and-nested-aliases.md)
-- [WRONG-73: a replacement stored shifted rows twice](WRONG-73-shifted-rows.md)
-- [WRONG-74: the advice to omit the number duplicated a corrected file](WRONG-74-advice-to-omit-the-number.md)
-- [WRONG-75: a shortened file left obsolete edges](WRONG-75-shortened-files.md)
-- [WRONG-76: one expired edge disabled the recognition of a corrected file of 0.2.0](WRONG-76-expired-edges-of-an-unrecorded-file.md)
-- [WRONG-77: an obsolete version of a file hid shifted rows](WRONG-77-shift-after-a-correction.md)
-- [WRONG-78: a moved last row of a file of 0.2.0 was not checked](WRONG-78-moved-last-row-of-0-2-0.md)
-- [WRONG-79: a backup at an unconfirmed time shortens a suppression (open)](WRONG-79-suppression-in-an-unconfirmed-backup.md)
-- [CRASH-1: node deletes aborted every server, and again at each restart](CRASH-1-node-deletes-exhaust-memory.md)
-- [CRASH-2: deleting a hub while memory was short aborted all replicas](CRASH-2-hub-delete-exhausts-memory.md)
-- [CRASH-3: a schema change that added indexes aborted every server](CRASH-3-new-index-exhausts-memory.md)
-- [CRASH-4: upserts of an edge type with many properties aborted every server](CRASH-4-wide-edges-exhaust-memory.md)
-- [CRASH-5: a hub split aborted its node, also at restart](CRASH-5-hub-split-exhausts-memory.md)
-- [CRASH-6: deletes left no room for a checkpoint or a snapshot](CRASH-6-deletes-fill-disk.md)
-- [CRASH-7: One query with regular expressions stopped ingestion and all queries](CRASH-7-regular-expressions-block-event-loops.md)
-- [CRASH-8: One distinct count on a hub stalled all replicas of its partition](CRASH-8-distinct-count-stalls-partition.md)
-- [CRASH-9: One read query aborted every replica of a partition](CRASH-9-one-query-aborts-all-replicas.md)
-- [CRASH-10: a compressed backfill exhausted a gateway's memory](CRASH-10-compressed-backfill.md)
-- [CRASH-11: after a backfill or a large query, the throttle never started](CRASH-11-free-heap-disables-throttle.md)
-- [CRASH-12: a server could not restart under the limit that it ran under](CRASH-12-restart-exceeds-limit.md)
-- [CRASH-13: a rebuild after a replaced disk aborted or filled the disk](CRASH-13-rebuild-exhausts-memory-or-disk.md)
-- [CRASH-14: an empty sequencer never rejoined over a slow link](CRASH-14-snapshot-lease.md)
-- [CRASH-15: throttled requests waited in the memory that was short](CRASH-15-throttled-requests.md)
-- [CRASH-16: Sorts, replies, subqueries, parameters and plans each exhausted a server's memory](CRASH-16-queries-exhaust-memory.md)
-- [CRASH-17: idle connections kept their reply buffers](CRASH-17-idle-reply-buffers.md)
-- [CRASH-18: An exception or a failed check in one query's state ended the server](CRASH-18-exception-ends-gateway.md)
-- [CRASH-19: a source halted on an intact log](CRASH-19-halts-on-intact-logs.md)
-- [CRASH-20: a source never passed a slow link, an aborted transaction or a large message](CRASH-20-sources-without-progress.md)
-- [CRASH-21: thousands of empty indexes blocked an idle cluster](CRASH-21-empty-indexes-block-servers.md)
-- [CRASH-21: Planning on a large schema and comparing long lists blocked other clients](CRASH-21-planning-and-comparisons-block-event-loops.md)
-- [CRASH-22: Cheap queries starved in five ways](CRASH-22-cheap-queries-starve.md)
-- [CRASH-23: Bolt drivers did not fail over](CRASH-23-driver-failover.md)
-- [CRASH-24: a leader that received slowly never handed over](CRASH-24-slow-inbound-link.md)
-- [CRASH-25: a restarted gateway could not catch up with many large catalogs](CRASH-25-feed-update-bytes.md)
-- [CRASH-26: adding a node failed while closing was stalled](CRASH-26-membership-while-stalled.md)
-- [CRASH-27: one replica that was short of memory stopped all upserts](CRASH-27-one-replica-short-of-memory.md)
-- [CRASH-27: one sequencer down and another restarted stopped all writes](CRASH-27-sequencer-restart-record.md)
-- [CRASH-28: the console froze or failed](CRASH-28-console-freezes.md)
-- [CRASH-29: a request inside a paused gateway holds up its stream](CRASH-29-request-in-paused-gateway.md)
-- [CRASH-30: one stalled partition stopped a whole source](CRASH-30-stalled-partition.md)
-- [CRASH-31: new streams fail once `max_stream_count` is reached (open)](CRASH-31-stream-limit.md)
-- [CRASH-32: limits per worker, slow restarts and legal queries that do not fit (open)](CRASH-32-large-work.md)
-- [CRASH-33: early requests locked out their predecessor](CRASH-33-early-requests.md)
-- [CRASH-34: sources took all file descriptors](CRASH-34-source-descriptors.md)
-- [CRASH-35: Large values in sub-requests aborted a gateway](CRASH-35-large-sub-requests.md)
-- [CRASH-36: a restart sometimes deadlocked inside jemalloc](CRASH-36-start-deadlocks-in-jemalloc.md)
-- [CRASH-37: String functions in the bound of an edge scan blocked all replicas](CRASH-37-string-functions-in-scan-bounds.md)
-- [CRASH-38: Matches of timed-out queries occupied all of a gateway's query workers](CRASH-38-long-matches-occupy-workers.md)
-- [CRASH-39: large transactions halted a source as compacted (never released)](CRASH-39-marker-after-restart.md)
-- [CRASH-40: a routing table named only dead routers](CRASH-40-dead-routers.md)
-- [CRASH-41: one request aborted a node that alone was short of memory](CRASH-41-minority-node-aborts.md)
-- [CRASH-42: without a leader, the last gateway routed drivers only to dead ones](CRASH-42-last-gateway-routing.md)
-- [CRASH-43: small indexes stopped all writes on an almost empty disk](CRASH-43-empty-index-capacity.md)
-- [CRASH-44: with one sequencer down, a second restart of another stopped all writes](CRASH-44-second-restart.md)
-- [CRASH-45: `cluster start` failed on a busy host with "no gateway is running"](CRASH-45-start-misses-its-gateways.md)
-- [CRASH-46: one empty sequencer disk aborted the leader under a memory limit](CRASH-46-snapshot-held-whole.md)
-- [CRASH-47: `trust-sequencer`, run by root, left a file that the service could not read](CRASH-47-override-by-root.md)
-- [CRASH-48: waiting requests and receive buffers ended sequencers](CRASH-48-held-batches-abort-leader.md)
-- [CRASH-49: a source stopped at a batch that exceeded the remaining memory](CRASH-49-source-batch-cost.md)
-- [CRASH-50: schema changes ended all storage nodes](CRASH-50-retained-catalogs.md)
-- [CRASH-51: a refused `trust-sequencer` left a lock file of root](CRASH-51-refused-override-left-a-lock.md)
-- [CRASH-52: a leader that alone was short of memory ended](CRASH-52-leader-short-of-memory.md)
-- [CRASH-53: the catalogs of replica moves stopped all writes](CRASH-53-catalogs-of-moves.md)
-- [CRASH-54: an unresponsive first router stops the JavaScript driver](CRASH-54-unresponsive-first-router.md)
-- [CRASH-55: after a reboot, an empty replica that a move had placed blocked the election](CRASH-55-empty-moved-replica.md)
-- [CRASH-56: the source of a slow copy never applied an epoch again](CRASH-56-source-of-slow-copy.md)
-- [CRASH-57: a leader that alone was short of memory stopped ingestion for good](CRASH-57-leader-without-successor.md)
-- [CRASH-58: the unprocessed input of many connections ended a gateway](CRASH-58-client-input-without-budget.md)
-- [CRASH-59: a drain that did not fit stopped all writes, also after its cancellation](CRASH-59-drain-that-does-not-fit.md)
-- [CRASH-60: large requests ended the leader of five sequencers](CRASH-60-copies-for-followers.md)
-- [CRASH-61: a copy never ended if its source was short of memory](CRASH-61-copy-stalls-on-a-source-without-memory.md)
-- [CRASH-62: a sequencer without a vote raises the majority of the throttle](CRASH-62-member-without-a-vote.md)
-- [CRASH-63: a failed allocation for one TLS connection ended the process](CRASH-63-failed-tls-allocation.md)
-- [CRASH-64: each worker copied the gateway's streams and catalogs](CRASH-64-worker-copies-of-gateway-state.md)
-- [CRASH-65: the hashes of streams ended a sequencer](CRASH-65-stream-hashes.md)
-- [CRASH-66: one large schema ended the storage nodes with many replicas](CRASH-66-edge-properties-in-each-replica.md)
-- [CRASH-67: stream positions filled a replica's disk for good](CRASH-67-uncharged-position-slices.md)
-- [CRASH-68: a mapping's comparisons cost no steps, so one message blocked its source](CRASH-68-comparisons-without-steps.md)
-- [CRASH-69: catalogs in history files were outside the memory bounds](CRASH-69-catalogs-in-history-files.md)
-- [CRASH-70: a follower with very little memory ends instead of lagging (open)](CRASH-70-small-follower.md)
-- [CRASH-71: many edge types without properties ended a storage node](CRASH-71-edge-types-in-each-replica.md)
-- [CRASH-72: thousands of empty indexes ended a storage node](CRASH-72-empty-indexes-in-each-replica.md)
-- [CRASH-73: a fast load of an indexed property passed the disk throttle](CRASH-73-replicated-index-passes-disk-throttle.md)
-- [CRASH-74: ingestion stalled once the snapshot exceeded `max_log_bytes`](CRASH-74-snapshot-exceeds-max-log-bytes.md)
-- [CRASH-75: edge updates that widen whole blocks pass the throttle](CRASH-75-widened-edge-blocks.md)
-- [CRASH-76 (open): the checkpoints of storage nodes that share a file system do not fit together](CRASH-76-checkpoints-on-a-shared-disk.md)
-- [CRASH-77: a promotion logged a page before it checked the page's cost](CRASH-77-page-logged-before-its-check.md)
-- [CRASH-78: a new leader forgets the charges of the backlog (open)](CRASH-78-new-leader-forgets-charges.md)
-- [CRASH-79: a follower with a slow disk buffered too much of a snapshot](CRASH-79-snapshot-buffer.md)
-- [SEC-1: input after a TLS `close_notify` was buffered without a limit](SEC-1-input-after-close-notify.md)
-- [SEC-2: request headers alone made a gateway allocate gigabytes](SEC-2-declared-body-size.md)
-- [SEC-3: clients without a token blocked other clients](SEC-3-clients-without-a-token.md)
-- [SEC-4: a revoked token kept working](SEC-4-revoked-token.md)
-- [SEC-5: deleted data stayed on a drained node](SEC-5-deleted-data-stays-on-drained-node.md)
-- [SEC-6: error messages printed control characters](SEC-6-control-characters-in-errors.md)
-- [SEC-6: halt causes showed refused values, and a retired secret decrypted Kafka passwords](SEC-6-kafka-causes-and-secrets.md)
-- [SEC-7: a routing table listed an empty address](SEC-7-empty-bolt-address.md)
-- [SEC-8: a `read` token read deleted values in the quarantine](SEC-8-quarantine-contents.md)
-- [SEC-9: the built binary loaded libraries from the working directory](SEC-9-libraries-from-working-directory.md)
-- [SEC-10: JSON output carried a producer's control characters to the terminal](SEC-10-control-characters-in-json.md)
-- [SEC-11: a replaced password stayed in the snapshot of a quiet cluster](SEC-11-replaced-password-on-a-quiet-cluster.md)
-- [SEC-12: deleted data stayed on running storage nodes](SEC-12-deleted-data-after-a-failed-copy.md)
-- [SEC-13: a deleted hub was split again, so its id stayed in the files](SEC-13-deleted-hub-is-split-again.md)
-- [PROMISE-1: a backup failed although the cluster could serve it](PROMISE-1-backup-through-faults.md)
-- [PROMISE-2: `AND` in `WHERE` did not guard a constant](PROMISE-2-guarded-constants-in-where.md)
-- [PROMISE-3: steady readers lost the end of a response](PROMISE-3-truncated-responses.md)
-- [PROMISE-4: four broken promises of Bolt](PROMISE-4-bolt-errors-and-routing.md)
-- [PROMISE-5: /readyz passed with inbound packet loss, and failed on a healthy gateway](PROMISE-5-readiness-and-packet-loss.md)
-- [PROMISE-6: replies come after their deadline under overload](PROMISE-6-late-replies.md)
-- [PROMISE-7: a later restore had lower epochs](PROMISE-7-epochs-and-schema-of-a-restore.md)
-- [PROMISE-8: clients gave up on ordinary faults](PROMISE-8-clients-give-up.md)
-- [PROMISE-9: A new property failed as a computed key on another gateway](PROMISE-9-computed-key-of-newer-schema.md)
-- [PROMISE-9: at_epoch expired within the retention on a restarted gateway](PROMISE-9-retained-epochs-after-gateway-restart.md)
-- [PROMISE-10: over TLS, the connection limit sent no 503](PROMISE-10-connection-limit-over-tls.md)
-- [PROMISE-10: workers never learned an added node's address](PROMISE-10-worker-addresses.md)
-- [PROMISE-11: refusals of ordinary files did not name the cause](PROMISE-11-refusals-without-cause.md)
-- [PROMISE-12: Bolt's RESET did not interrupt a query](PROMISE-12-bolt-reset.md)
-- [PROMISE-12: the documents contradicted each other and the brief](PROMISE-12-contradictions.md)
-- [PROMISE-13: the status hid a replica that had stopped following the log](PROMISE-13-status-hides-lagging-replica.md)
-- [PROMISE-14: a changed failure domain was ignored](PROMISE-14-changed-failure-domain.md)
-- [PROMISE-15: `backup verify` and `restore` failed on about 1,020 partitions](PROMISE-15-descriptor-limit.md)
-- [PROMISE-16: later queries of a transaction waited their whole timeout for a silent partition](PROMISE-16-staleness-in-transaction.md)
-- [PROMISE-17: a leader with a long link delay never handed over](PROMISE-17-delayed-leader.md)
-- [PROMISE-18: a drain returned while the sequencer still voted](PROMISE-18-drain-waits-for-vote.md)
-- [PROMISE-19: A variable-length pattern with a bound list enumerated all paths](PROMISE-19-bound-edge-list.md)
-- [PROMISE-20: `collect` of 170,000 nodes exceeded `max_expression_steps`](PROMISE-20-collect-of-nodes-exceeds-steps.md)
-- [PROMISE-21: a spare with a full disk blocked a rebuild](PROMISE-21-full-spare.md)
-- [PROMISE-22: a drain left no quorum](PROMISE-22-drain-quorum.md)
-- [PROMISE-23: with sequencers in two zones, one dead member stopped writes](PROMISE-23-two-zones.md)
-- [PROMISE-24: `ingest` failed on a file that the stream had accepted a million events before](PROMISE-24-old-file-replay.md)
-- [PROMISE-25: a 0.2.0 node on a full disk could not roll back](PROMISE-25-rollback-without-ballast.md)
-- [PROMISE-26: a formatted sequencer that missed the first entry never voted](PROMISE-26-late-formatted-sequencer.md)
-- [PROMISE-27: A declared property of a value of mixed kinds was refused](PROMISE-27-mixed-elements-refused.md)
-- [PROMISE-28: an unconfirmed time refused queries that do not read it, and passed some that do](PROMISE-28-clock-usage.md)
-- [PROMISE-29: A scan with a large pattern missed the default timeout](PROMISE-29-regex-scan-slowdown.md)
-- [PROMISE-30: ordinary mappings halted their source (never released)](PROMISE-30-ordinary-mappings-halt.md)
-- [PROMISE-31: valid multi-line cells were refused](PROMISE-31-multi-line-cells-refused.md)
-- [PROMISE-32: a backfill of large batches in many partitions was 8 times slower](PROMISE-32-large-batches-in-many-partitions.md)
-- [PROMISE-33: with one sequencer down and the leader restarted, one wrong clock stopped ingestion](PROMISE-33-unheard-sequencer.md)
-- [PROMISE-34: two computed ids joined by `OR` no longer started the query](PROMISE-34-computed-ids-joined-by-or.md)
-- [PROMISE-35: a guard against a text placeholder halted a mapped source](PROMISE-35-placeholder-comparisons.md)
-- [PROMISE-36: `query` and `shell` repeated a timed-out query on every gateway](PROMISE-36-timed-out-query-was-repeated.md)
-- [PROMISE-37: data rows were refused as a header or a title](PROMISE-37-rows-refused-as-headers.md)
-- [PROMISE-38: each new session of a transactional topic stalled for seconds](PROMISE-38-serial-marker-scans.md)
-- [PROMISE-39: an empty mount point counted as data](PROMISE-39-empty-mount-points.md)
-- [PROMISE-40: a changed failure domain kept every node from starting](PROMISE-40-changed-domain-stops-nodes.md)
-- [PROMISE-41: one slewed clock failed fresh queries on healthy gateways](PROMISE-41-slewed-clock-fails-fresh-queries.md)
-- [PROMISE-42: `cluster start` waited for its whole timeout with an `ingest` token](PROMISE-42-start-waits-with-an-ingest-token.md)
-- [PROMISE-43: a stream's hashes exceeded a lowered `max_request_bytes` in a restore](PROMISE-43-stream-state-exceeds-request-limit.md)
-- [PROMISE-44: a spare without memory blocked a rebuild](PROMISE-44-spare-short-of-memory.md)
-- [PROMISE-45: a sequencer with a full disk left the status healthy](PROMISE-45-sequencer-disk-full.md)
-- [PROMISE-46: a source fell behind one busy partition among 128](PROMISE-46-busy-partition.md)
-- [PROMISE-47: a stopped spare failed every bounded query](PROMISE-47-stopped-spare-fails-bounded-queries.md)
-- [PROMISE-48: a damaged backup cancelled another restore](PROMISE-48-damaged-backup-cancels-restore.md)
-- [PROMISE-49: a list of ids of several labels was refused before a later label](PROMISE-49-mixed-id-list.md)
-- [PROMISE-50: milliseconds of late 1969 were refused after the upgrade](PROMISE-50-milliseconds-of-1969.md)
-- [PROMISE-51: a parameter from 2^63 to 2^64 is refused (not a bug)](PROMISE-51-parameters-below-2-to-the-64.md)
-- [PROMISE-52: the lookup of excerpts overflowed on a long string id](PROMISE-52-lookup-overflowed.md)
-- [PROMISE-53: the tracking of a null exceeded a mapping's step limit](PROMISE-53-tracking-steps.md)
-- [PROMISE-54: two ordinary producers made every bounded query fail](PROMISE-54-two-producers-block-freshness.md)
-- [PROMISE-55: an optional field in a list comprehension halted a mapped source (never released)](PROMISE-55-optional-field-in-list-filter.md)
-- [PROMISE-56: a placeholder beside an alternative still halted a mapped source (never released)](PROMISE-56-field-of-several-types.md)
-- [PROMISE-57: a log lease outlasted a short `erasure_delay_ms`](PROMISE-57-log-lease-outlasts-erasure.md)
-- [PROMISE-58: a rebuild alternated between two spares](PROMISE-58-rebuild-alternates.md)
-- [PROMISE-59: a new backup left a cluster of 0.2.0 in an incomplete restore](PROMISE-59-new-backup-in-old-cluster.md)
-- [PROMISE-60: a label test in `WHERE` refused queries that have rows](PROMISE-60-label-test-refuses-rows.md)
-- [PROMISE-61: an idle Bolt connection with TLS delayed a stop](PROMISE-61-idle-tls-connection-delays-stop.md)
-- [PROMISE-62: two sequencers below their memory reserve depended on the third](PROMISE-62-no-sequencer-sends-epochs.md)
-- [PROMISE-63: a query on a stalled partition used its timeout once per URL](PROMISE-63-stalled-query-repeated.md)
-- [PROMISE-64: two overlapping restores of a damaged backup left the cluster unavailable](PROMISE-64-overlapping-damaged-restores.md)
-- [PROMISE-65: `restore` could not replace an interrupted restore on a cluster of 0.2.0](PROMISE-65-replacement-on-the-second-release.md)
-- [PROMISE-66: the disjoint parts of a sorted table were refused as overlapping](PROMISE-66-sorted-parts-refused.md)
-- [PROMISE-67: a list of patterns with Unicode classes no longer fitted the cache](PROMISE-67-pattern-list-exceeds-cache.md)
-- [PROMISE-68: the example producer returned to a failed gateway](PROMISE-68-example-producer-returns-to-failed-gateway.md)
-- [PROMISE-69: `import --number-rows` refused disjoint files with a few equal rows](PROMISE-69-disjoint-files-refused.md)
-- [PROMISE-70: readiness missed outbound packet loss on a gateway that mostly receives](PROMISE-70-outbound-loss-is-outvoted.md)
-- [PROMISE-71: reads failed for a moment after closing had stalled](PROMISE-71-reads-fail-after-idle-stall.md)
-- [PROMISE-72: a valid message of 300 items halted its source (never released)](PROMISE-72-quadratic-null-tracking.md)
-- [PROMISE-73: an earlier query kept a list of patterns out of the cache](PROMISE-73-shared-matchers-stayed.md)
-- [PROMISE-74: ids of several labels were refused beside a label test](PROMISE-74-mixed-ids-beside-a-label-test.md)
-- [PROMISE-75: an intact restore failed beside concurrent runs](PROMISE-75-concurrent-completion.md)
-- [PROMISE-76: a backup's sources did not fit a cluster with the same limits](PROMISE-76-source-metadata-limits.md)
-- [PROMISE-77: the drain of a node with a changed address could not be cancelled](PROMISE-77-drain-after-address-change.md)
-- [PROMISE-78: an idle Python driver failed after a graceful restart](PROMISE-78-idle-python-driver.md)
-- [PROMISE-79: the order of operands in an iteration decided whether a source halted (never released)](PROMISE-79-operand-order-in-iteration.md)
-- [PROMISE-80: the status was healthy while a sequencer's disk was stalled](PROMISE-80-stalled-sequencer-disk.md)
-- [PROMISE-81: all gateways failed `/readyz` when a stalled partition resumed](PROMISE-81-unready-after-a-stall.md)
-- [PROMISE-83: a spare with a stalled disk blocked a rebuild](PROMISE-83-stalled-spare-blocks-a-rebuild.md)
-- [PROMISE-84: an empty node did not join sequencers of 0.2.0 if its file listed sequencers that were not added yet](PROMISE-84-sequencers-not-yet-added.md)
-- [PROMISE-85: a gateway on an empty disk listed running nodes as down during an election](PROMISE-85-status-of-an-empty-gateway.md)
-- [PROMISE-86: during an upgrade, a 0.2.0 gateway that restarted in a young cluster answered nothing](PROMISE-86-catalog-of-epoch-zero.md)
-- [PROMISE-87: a rebalance could end without a move](PROMISE-87-rebalance-ends-early.md)
-- [PROMISE-88: Bolt connections are closed below the documented limit on input](PROMISE-88-bolt-input-counts-capacity.md)
-- [PROMISE-89: an explicit null is attributed to an unrelated missing field](PROMISE-89-explicit-null-in-derived-list.md)
-- [PROMISE-90: a part that no row reaches fails the whole query](PROMISE-90-unreached-part-fails-query.md)
-- [PROMISE-91: the number of a removed node could be added again](PROMISE-91-number-of-a-removed-node.md)
-- [PROMISE-92: a sequencer kept deleted data beyond a short `erasure_delay_ms`](PROMISE-92-short-erasure-delay.md)
-- [PROMISE-93: a stalled spare blocked the rebuild of one of several replicas](PROMISE-93-stalled-spare-keeps-one-replica.md)
-- [PROMISE-94: an expected value was a type error in a field with a default](PROMISE-94-expected-value-in-a-field-with-a-default.md)
-- [PROMISE-95: deletes of split hubs were refused while memory was short](PROMISE-95-hub-delete-under-memory-pressure.md)
-- [PROMISE-96: ids that a filter on stored data removes failed a query during a rolling upgrade](PROMISE-96-filtered-ids-during-an-upgrade.md)
-- [PROMISE-97: cancelling the drain of a node with a changed address did not end its moves](PROMISE-97-cancelled-drain-with-a-new-address.md)
-- [PROMISE-98: a gateway's first status called a stopped sequencer healthy](PROMISE-98-first-status-of-a-gateway.md)
-- [PROMISE-99: an earlier conjunct did not guard a row's computed key](PROMISE-99-unguarded-row-key.md)
-- [PROMISE-100: the typing check made valid batch queries quadratic](PROMISE-100-quadratic-typing-check.md)
-- [PROMISE-101: quantifiers, simple CASE and guards on other lists were still refused](PROMISE-101-more-correct-queries-refused.md)
-- [PROMISE-102: a field with a default was a type error in a chain, or beside arithmetic](PROMISE-102-defaulted-field-in-chains-and-arithmetic.md)
-- [PROMISE-103: a node received a replica after its drain had returned](PROMISE-103-drained-target-gets-a-replica.md)
-- [PROMISE-104: a storage node that has lost only its file `log-id` stops](PROMISE-104-lost-log-id-file.md)
-- [PROMISE-105: `backup` and `status` did not fail over after a 503](PROMISE-105-failover-after-503.md)
-- [PROMISE-106: a repeated list of alternatives no longer compiled](PROMISE-106-repeated-alternatives.md)
-- [PROMISE-107: Bolt's RESET does not interrupt a query behind large pipelined messages (open)](PROMISE-107-reset-behind-large-message.md)
-- [PROMISE-108: `backup recover` lacked positions of an epoch with thousands of streams](PROMISE-108-truncated-position-slice.md)
-- [PROMISE-109: negations, tuples and alternatives were refused beside a label test](PROMISE-109-negated-and-alternative-ids-refused.md)
-- [PROMISE-110: a guard above the step limit made the typing check refuse a correct query](PROMISE-110-expensive-guard-refuses-query.md)
-- [PROMISE-111: `import` did not retry the first request of a sender thread](PROMISE-111-first-request-of-a-sender.md)
-- [PROMISE-112: an id of another label was refused after an alias, a function or an aggregate](PROMISE-112-derived-ids-refused.md)
-- [PROMISE-113: a backup with many edge properties did not restore into an equal cluster](PROMISE-113-restore-of-a-large-schema.md)
-- [PROMISE-114: an undocumented refusal of a replay after a topic grew from one partition](PROMISE-114-replay-after-growth.md)
-- [PROMISE-115: invalid arguments exited with status 1](PROMISE-115-exit-status-of-invalid-arguments.md)
-- [PROMISE-116: three untrue statements about `import` and `backup verify`](PROMISE-116-untrue-import-and-backup-statements.md)
-- [PROMISE-117: three changes of the query language had no upgrade step](PROMISE-117-sort-key-with-rand.md)
-- [PROMISE-118: a repeated import of 0.2.0 failed, and invalid arguments exited with 1](PROMISE-118-repeated-import-and-exit-statuses.md)
-- [PROMISE-119: new daily files with recurring endpoints were refused after an upgrade](PROMISE-119-daily-files-with-recurring-endpoints.md)
-- [PROMISE-120: an unchanged file counted as a shortened version of an unrelated file](PROMISE-120-unrelated-files-with-one-first-number.md)
-- [PROMISE-121: a promotion waits for a page that would fit (open)](PROMISE-121-promotion-waits-for-its-estimate.md)
-- [PROMISE-122: a failed conversion in an unselected member invalidates the message](PROMISE-122-conversion-in-an-unselected-member.md)
-- [PROMISE-123: an obsolete version of a numbered file blocks later corrections](PROMISE-123-obsolete-version-blocks-a-correction.md)
-- [TEST-1: `test_unread_responses_are_bounded` failed once in CI](TEST-1-unread-responses.md)
-- [TEST-2: The comparison with Neo4j accepted wrong results](TEST-2-neo4j-comparison-accepted-wrong-results.md)
-- [TEST-3: CI's recorded history checks no deadline or freshness](TEST-3-history-coverage.md)
-- [TEST-4: a simulation seed did not always give the same run](TEST-4-simulation-depends-on-addresses.md)
-- [TEST-5: a new mock Kafka cluster already has the test's topic](TEST-5-mock-topic-exists.md)
-- [TEST-6: a console test lost its double click under load](TEST-6-double-click-under-load.md)
-- [TEST-7: stopping a mock broker could abort the test process](TEST-7-mock-broker-aborts.md)
-- [TEST-8: a test could miss every checkpoint that it meant to stall](TEST-8-checkpoint-removes-leased-files.md)
-- [TEST-9: a test's memory limit ignored the threads of a restart](TEST-9-thread-stacks-after-a-restart.md)
-- [TEST-10: a test killed a node twice](TEST-10-signal-to-an-exited-node.md)
+- [LOSS-1: one host's disk held two sequencers](bugs/LOSS-1-quorum-of-failure-domains.md)
+- [LOSS-2: a starting gateway acknowledged events during a restore](bugs/LOSS-2-events-during-restore.md)
+- [LOSS-3: a schema applied during a restore swapped the restored properties](bugs/LOSS-3-schema-during-restore.md)
+- [LOSS-4: survivors of a re-created cluster joined the new one](bugs/LOSS-4-log-id.md)
+- [LOSS-5: a replaced host gave a minority a quorum](bugs/LOSS-5-superseded-sequencer.md)
+- [LOSS-6: a stopped sequencer kept voting for its wrong time](bugs/LOSS-6-stopped-sequencer-clock.md)
+- [LOSS-7: wrong clocks expired edges for good](bugs/LOSS-7-large-clock-steps.md)
+- [LOSS-8: a move back to a former host deleted the only replica](bugs/LOSS-8-move-back.md)
+- [LOSS-9: a corrupt `topology` file deleted the only checkpoint](bugs/LOSS-9-corrupt-topology.md)
+- [LOSS-10: two backups into one directory left a corrupt one](bugs/LOSS-10-overlapping-backups.md)
+- [LOSS-11: an old disk forked a group that grew from one member](bugs/LOSS-11-disk-from-before-growth.md)
+- [LOSS-12: HTTP events moved a Kafka source's offset](bugs/LOSS-12-http-events-move-offset.md)
+- [LOSS-13: a backup omitted most of a Kafka source's state](bugs/LOSS-13-source-state-in-backups.md)
+- [LOSS-14: a truncation before a partition's first message went unnoticed](bugs/LOSS-14-anchor-before-start.md)
+- [LOSS-15: changing `cleanup.policy` hid compacted messages](bugs/LOSS-15-gaps-need-proof.md)
+- [LOSS-16: `"latest"` skipped messages after a `DELETE` or a restore](bugs/LOSS-16-latest-after-delete.md)
+- [LOSS-17: a change of topic raced with the first saved offset](bugs/LOSS-17-topic-change-race.md)
+- [LOSS-18: a missing field erased a stored property](bugs/LOSS-18-missing-mapping-field.md)
+- [LOSS-19: a mapping skipped every message and looked healthy](bugs/LOSS-19-undecided-conditions.md)
+- [LOSS-20: data after a gzip member was dropped](bugs/LOSS-20-data-after-gzip.md)
+- [LOSS-21: a stray quote absorbed rows](bugs/LOSS-21-stray-quote-absorbs-rows.md)
+- [LOSS-22: `import` took overwritten rows as loaded](bugs/LOSS-22-import-skips-overwritten-rows.md)
+- [LOSS-23: `import` overwrote other data without `--force`](bugs/LOSS-23-import-overwrites-without-force.md)
+- [LOSS-24: different events under old seqs were acknowledged and dropped](bugs/LOSS-24-different-events-under-old-seq.md)
+- [LOSS-25: two producers reported success for events that were not saved](bugs/LOSS-25-early-success-of-producers.md)
+- [LOSS-26: a flipped bit in a sole sequencer's last frame dropped an accepted event](bugs/LOSS-26-corrupt-last-frame.md)
+- [LOSS-27: diverged replicas kept answering, or outvoted the intact one](bugs/LOSS-27-divergence-without-majority.md)
+- [LOSS-28: fresh results lacked an event that preceded its schema change](bugs/LOSS-28-quarantine-before-schema-change.md)
+- [LOSS-29: two old sequencer disks, or the override, replaced acknowledged epochs](bugs/LOSS-29-storage-ahead-of-log.md)
+- [LOSS-30: tombstones and truncations were skipped silently](bugs/LOSS-30-silent-skips.md)
+- [LOSS-31: a full disk could cost a checkpoint, and a power loss a new directory](bugs/LOSS-31-unsynced-topology-and-directory.md)
+- [LOSS-32: an abandoned source command ran later](bugs/LOSS-32-late-source-commands.md)
+- [LOSS-33: an extended file overwrote a later import's edges](bugs/LOSS-33-extended-file-overwrites-later-import.md)
+- [LOSS-34: above 1,000 streams, idle ones were invisible](bugs/LOSS-34-idle-streams-above-1000.md)
+- [LOSS-35: a corrupt base offset made a source skip messages](bugs/LOSS-35-corrupt-base-offset.md)
+- [LOSS-36: a network delay during a move back deleted the only replica](bugs/LOSS-36-delayed-move-back.md)
+- [LOSS-37: cutting off the target of a move back deleted the only replica](bugs/LOSS-37-cut-off-move-back.md)
+- [LOSS-38: one large source made a backup unrestorable](bugs/LOSS-38-large-source-in-backup.md)
+- [LOSS-39: a zeroed last block of a sole sequencer's log dropped acknowledged events](bugs/LOSS-39-zeroed-last-block.md)
+- [LOSS-40: empty nodes copied a surviving sequencer of 0.2.0](bugs/LOSS-40-survivor-of-old-release.md)
+- [LOSS-41: with epoch time days ahead of the clocks, new TTL edges were acknowledged and never visible](bugs/LOSS-41-epoch-time-ahead.md)
+- [LOSS-42: a sequencer with a corrected clock voted for its former step](bugs/LOSS-42-corrected-clock-vote.md)
+- [LOSS-43: failed conversions and renamed nested fields still went unnoticed](bugs/LOSS-43-nested-fields-and-conversions.md)
+- [LOSS-44: `--first-row-number` inside another file's ids overwrote its edges](bugs/LOSS-44-first-number-inside-another-file.md)
+- [LOSS-45: a text alternative hid a comparison of text with a number](bugs/LOSS-45-text-alternative.md)
+- [LOSS-46: R's quoted text `"NA"` was stored as null](bugs/LOSS-46-quoted-text-became-null.md)
+- [LOSS-47: a doubled quote between two stray quotes hid the absorbed rows](bugs/LOSS-47-doubled-quote-hid-absorbed-rows.md)
+- [LOSS-48: a data row equal to the title was skipped in concatenated files](bugs/LOSS-48-row-equal-to-a-title.md)
+- [LOSS-49: a renamed field disabled one entry of a mapping silently](bugs/LOSS-49-undecided-entry.md)
+- [LOSS-50: an upsert that followed a node delete was dropped](bugs/LOSS-50-later-upsert-is-dropped.md)
+- [LOSS-51: a failed conversion in a list comprehension skipped messages silently](bugs/LOSS-51-failed-conversion-in-list-filter.md)
+- [LOSS-52: a former replica counted as proof in a doubtful election](bugs/LOSS-52-former-replica-as-proof.md)
+- [LOSS-53: a renamed field in a quantifier with two operands skipped messages silently](bugs/LOSS-53-renamed-field-beside-another-operand.md)
+- [LOSS-54: an unrelated comparison disabled a mapping's type check](bugs/LOSS-54-unrelated-comparison-disables-check.md)
+- [LOSS-55: a renamed field in a derived list skipped messages silently](bugs/LOSS-55-renamed-field-in-derived-list.md)
+- [LOSS-56: a numbered import after a recovery overwrote edges](bugs/LOSS-56-row-numbers-after-recovery.md)
+- [LOSS-57: a recovery counted a replica whose WAL it had discarded](bugs/LOSS-57-replica-without-its-wal.md)
+- [LOSS-58: a recovery took the graph of an earlier cluster](bugs/LOSS-58-directory-of-an-earlier-cluster.md)
+- [LOSS-59: a source that was created again after a recovery skipped the outage](bugs/LOSS-59-latest-after-recovery.md)
+- [LOSS-60: after `backup recover --position`, different events under old seqs were dropped](bugs/LOSS-60-replay-below-a-given-position.md)
+- [LOSS-61: a replayed node delete removed a later edge](bugs/LOSS-61-replayed-delete-passes-an-edge.md)
+- [LOSS-62: a replayed upsert re-created an expired edge without its other properties](bugs/LOSS-62-replay-after-expiry.md)
+- [LOSS-63: a CASE with a computed default erased a stored value](bugs/LOSS-63-case-with-a-computed-default.md)
+- [LOSS-64: a field that one list element lacked erased a stored value](bugs/LOSS-64-missing-field-in-one-element.md)
+- [LOSS-65: quarantined messages were replayed against their timestamps](bugs/LOSS-65-replay-against-timestamps.md)
+- [LOSS-66: `backup recover` does not refuse one old and one lagging replica of three](bugs/LOSS-66-recovery-from-old-and-lagging-replicas.md)
+- [LOSS-67: a numbered import overwrote edges that 0.2.0 had loaded from an `id` column](bugs/LOSS-67-row-numbers-after-upgrade.md)
+- [LOSS-68: a replay omitted a quarantined upsert for an upsert that the source had dropped](bugs/LOSS-68-replay-after-a-dropped-upsert.md)
+- [LOSS-69: a numbered import of two edge types overwrote edges that 0.2.0 had loaded from an `id` column](bugs/LOSS-69-two-types-after-upgrade.md)
+- [LOSS-70: the suggested `--first-row-number` for an extended file overwrote edges that 0.2.0 had loaded from an `id` column](bugs/LOSS-70-extended-file-after-upgrade.md)
+- [LOSS-71: the number that `import` suggested for new edges overwrote edges that 0.2.0 had loaded from an `id` column](bugs/LOSS-71-suggested-number-after-upgrade.md)
+- [LOSS-72: correcting the second file of a numbered import by 0.2.0 overwrote the first file's edges](bugs/LOSS-72-second-file-after-upgrade.md)
+- [LOSS-73: the advice for extended files of 0.2.0 overwrote the next import's edges](bugs/LOSS-73-advice-for-extended-files.md)
+- [LOSS-74: after a correction, the next numbered import overwrote edges of 0.1.0](bugs/LOSS-74-numbers-after-a-correction.md)
+- [LOSS-75: the number suggested for a replacement reached unrecorded ids](bugs/LOSS-75-suggested-number-below-a-file.md)
+- [LOSS-76: the advice for two corrected files of 0.2.0 overwrote the file between them](bugs/LOSS-76-advice-for-several-files.md)
+- [LOSS-77: beside a live stream, `import` checked no edge ids](bugs/LOSS-77-force-beside-a-live-stream.md)
+- [LOSS-78: an unrelated missing field hid an explicit null](bugs/LOSS-78-selected-explicit-null.md)
+- [LOSS-79: a changed edge counted as proof of a file's numbers](bugs/LOSS-79-offset-of-a-changed-edge.md)
+- [LOSS-80: an extended file of 0.1.0 overwrites the next file's edges](bugs/LOSS-80-extended-file-of-0-1-0.md)
+- [LOSS-81: a moved last row proved a wrong offset](bugs/LOSS-81-offset-proved-by-the-last-row.md)
+- [LOSS-82: a map projection of a missing object removed a property](bugs/LOSS-82-map-projection-of-a-missing-object.md)
+- [LOSS-83: in a `coalesce`, a missing parent in an unselected member hides an explicit null](bugs/LOSS-83-missing-parent-in-an-unselected-member.md)
+- [WRONG-1: a deposed Kafka leader made stale data look fresh](bugs/WRONG-1-deposed-kafka-leader.md)
+- [WRONG-2: a gateway whose clocks stood still served old data as fresh](bugs/WRONG-2-frozen-gateway.md)
+- [WRONG-3: deleted nodes returned after a halt or an added partition](bugs/WRONG-3-node-deletes-after-halt.md)
+- [WRONG-4: `WITH DISTINCT *` without variables made a row from no rows](bugs/WRONG-4-distinct-without-variables.md)
+- [WRONG-5: `ORDER BY` applied an expression twice if its alias shadowed its variable](bugs/WRONG-5-shadowed-sort-key.md)
+- [WRONG-6: A storage node evaluated `epochgraph.age_ms()` as 0](bugs/WRONG-6-age-on-storage-node.md)
+- [WRONG-7: Seven kinds of typing error matched nothing](bugs/WRONG-7-typing-errors.md)
+- [WRONG-8: `""` was an id, and `--null` ignored quoted cells](bugs/WRONG-8-quoted-empty-ids-and-nulls.md)
+- [WRONG-9: `--number-rows` stored every edge twice](bugs/WRONG-9-numbered-rows-stored-twice.md)
+- [WRONG-10: a Bolt session's epoch decreased after an uncommitted transaction](bugs/WRONG-10-bolt-session-after-rollback.md)
+- [WRONG-11: an HTTP client's epoch decreased on a new connection](bugs/WRONG-11-epoch-after-reconnect.md)
+- [WRONG-12: a query missed a write that the same gateway had acknowledged](bugs/WRONG-12-worker-misses-acknowledged-write.md)
+- [WRONG-13: corrected `brokers` kept the old watermark](bugs/WRONG-13-watermark-after-broker-change.md)
+- [WRONG-14: a topic of almost only invalid messages counted as fresh](bugs/WRONG-14-invalid-counts.md)
+- [WRONG-15: skewed timestamps reorder a node delete](bugs/WRONG-15-order-across-partitions.md)
+- [WRONG-16: file structure became data, and ids changed between files](bugs/WRONG-16-file-structure-becomes-data.md)
+- [WRONG-17: release 0.1.0 started on a newer WAL](bugs/WRONG-17-directory-version.md)
+- [WRONG-18: local commands acted on another cluster with the same ports](bugs/WRONG-18-local-cluster-ports.md)
+- [WRONG-19: the console and its exports stated wrong facts](bugs/WRONG-19-console-states-wrong-facts.md)
+- [WRONG-20: `query` and `shell` ignored parts of their input](bugs/WRONG-20-command-line-ignores-input.md)
+- [WRONG-20: a repeated `restore` reported a graph that the cluster no longer had](bugs/WRONG-20-repeated-restore.md)
+- [WRONG-21: a mapping's `datetime()` of a map was the message's time](bugs/WRONG-21-mapping-datetime-of-map.md)
+- [WRONG-21: Truncation selected the second midnight, and an override changed other fields](bugs/WRONG-21-temporal-truncation-and-overrides.md)
+- [WRONG-22: Calls of `rand()` were not independent](bugs/WRONG-22-dependent-rand-calls.md)
+- [WRONG-23: Results that depended on the order of replies, and undocumented differences](bugs/WRONG-23-equal-values-and-accepted-differences.md)
+- [WRONG-23: One query mixed the time zone rules of several nodes](bugs/WRONG-23-time-zone-rules.md)
+- [WRONG-24: A whole float that is no parameter counted as an integer](bugs/WRONG-24-whole-floats.md)
+- [WRONG-25: `round(-0.0)` was negative](bugs/WRONG-25-round-negative-zero.md)
+- [WRONG-26: The duration between two times of day had days](bugs/WRONG-26-duration-between-times.md)
+- [WRONG-27: the recovery from a halt moved an unread partition back to offset 0](bugs/WRONG-27-forgotten-start-offset.md)
+- [WRONG-28: frequent epochs took epoch time ahead of correct clocks](bugs/WRONG-28-epochs-outrun-clocks.md)
+- [WRONG-29: corrected `brokers` ignored `"latest"`](bugs/WRONG-29-latest-on-corrected-brokers.md)
+- [WRONG-30: a literal zone in `--timestamp-format` was ignored](bugs/WRONG-30-literal-zone-in-format.md)
+- [WRONG-31: `:param card => 'c-9'` set the wrong text](bugs/WRONG-31-arrow-parameter.md)
+- [WRONG-32: a late confirmation duplicated numbered edges](bugs/WRONG-32-late-confirmation.md)
+- [WRONG-33: Six variants of WRONG-7 still matched nothing](bugs/WRONG-33-further-typing-errors.md)
+- [WRONG-34: after a reboot with clocks behind the log, a late time was answered as right](bugs/WRONG-34-clocks-behind-the-log.md)
+- [WRONG-35: a mapping ignored an explicit null (never released)](bugs/WRONG-35-explicit-null-ignored.md)
+- [WRONG-36: a renamed export with one more column was stored twice](bugs/WRONG-36-added-column-duplicates-edges.md)
+- [WRONG-37: a mapping ignored an explicit null in CASE and coalesce (never released)](bugs/WRONG-37-explicit-null-in-case-and-coalesce.md)
+- [WRONG-38: one verified clock made a late time count as right for 32 s](bugs/WRONG-38-one-verified-clock.md)
+- [WRONG-39: the overlap of two numbered exports was stored twice](bugs/WRONG-39-overlapping-export-was-stored-twice.md)
+- [WRONG-40: literal zones such as `utc` and `_UTC` lost to `--timezone`](bugs/WRONG-40-literal-zone-spellings.md)
+- [WRONG-41: a restore that 0.1.0 left incomplete was served after the upgrade](bugs/WRONG-41-interrupted-restore-of-0.1.0.md)
+- [WRONG-42: an abandoned `nodes` command ran later](bugs/WRONG-42-late-membership-command.md)
+- [WRONG-43: a minority of slow clocks set the time of a new cluster](bugs/WRONG-43-slow-clocks-at-creation.md)
+- [WRONG-44: five typing errors matched nothing if `WHERE` gave the label](bugs/WRONG-44-labels-in-where.md)
+- [WRONG-45: with one sequencer down, a paused leader's clock counted twice](bugs/WRONG-45-frozen-leader-votes-twice.md)
+- [WRONG-46: overlapping numbered files of one command, or with an added column, were stored twice](bugs/WRONG-46-overlaps-within-a-command.md)
+- [WRONG-47: fields, unwound ids and alternatives still matched nothing before a later label](bugs/WRONG-47-late-label-variants.md)
+- [WRONG-48: unknown spellings of a literal zone were ignored](bugs/WRONG-48-unknown-literal-zones.md)
+- [WRONG-49: the replay of a quarantined message overwrote later writes of other streams (never released)](bugs/WRONG-49-replay-overwrites-other-streams.md)
+- [WRONG-50: a node delete passed an invalid upsert behind an open transaction (never released)](bugs/WRONG-50-invalid-message-behind-transaction.md)
+- [WRONG-51: a field of an unwound parameter still matched nothing before a later label](bugs/WRONG-51-unwound-fields.md)
+- [WRONG-52: with the role `ingest`, an excerpt of two files was stored twice](bugs/WRONG-52-excerpt-of-two-files.md)
+- [WRONG-53: the console's old values of a new match were not those of the baseline epoch](bugs/WRONG-53-baseline-of-new-matches.md)
+- [WRONG-54: a replay overwrote HTTP events of the stream `NAME/replayed-quarantine` (never released)](bugs/WRONG-54-http-events-in-the-replay-stream.md)
+- [WRONG-55: a literal date behind a colon was read as an offset](bugs/WRONG-55-literal-date-as-offset.md)
+- [WRONG-56: a second timestamp column hid an overlap or an excerpt](bugs/WRONG-56-second-timestamp.md)
+- [WRONG-57: while most sequencer disks stalled, an old epoch had age 0](bugs/WRONG-57-stalled-log-is-fresh.md)
+- [WRONG-58: the replay of a quarantined delete applied skipped messages (never released)](bugs/WRONG-58-replay-of-skipped-messages.md)
+- [WRONG-59: a replayed node delete ignored timestamps (never released)](bugs/WRONG-59-replayed-delete-across-partitions.md)
+- [WRONG-60: `<>` with an impossible type is not checked after a label test](bugs/WRONG-60-inequality-after-label-test.md)
+- [WRONG-61: files of other days decided whether a file is an excerpt](bugs/WRONG-61-files-of-other-periods.md)
+- [WRONG-62: `=~` was wrong for an alternative of one letter in both cases](bugs/WRONG-62-alternative-of-one-letter.md)
+- [WRONG-63: after `backup recover`, a repeated numbered import stored its edges twice](bugs/WRONG-63-import-after-recovery.md)
+- [WRONG-64: a replayed upsert re-created a deleted node](bugs/WRONG-64-replay-after-a-delete.md)
+- [WRONG-65: a step limit or an error in a guard disabled the typing check](bugs/WRONG-65-failed-guard-disables-check.md)
+- [WRONG-66: `any()` in one `UNION` branch disabled the typing check of another](bugs/WRONG-66-quantifier-in-another-branch.md)
+- [WRONG-67: the suggested `--first-row-number` stored files twice if their numbers were not adjacent](bugs/WRONG-67-files-with-a-gap.md)
+- [WRONG-68: a correction was misnumbered if 0.2.0 had numbered the file after one with an `id` column](bugs/WRONG-68-offset-after-an-id-column.md)
+- [WRONG-69: files that resemble or overlap those of 0.1.0 or 0.2.0 were stored twice](bugs/WRONG-69-similar-files-of-earlier-releases.md)
+- [WRONG-70: a start offset above an open transaction was forgotten](bugs/WRONG-70-start-offset-above-open-transaction.md)
+- [WRONG-71: a common input of two `UNION` branches disabled a typing check](bugs/WRONG-71-common-input-of-another-branch.md)
+- [WRONG-72: a temporal component and a nested comparison of an alias were not checked](bugs/WRONG-72-temporal-components-and-nested-aliases.md)
+- [WRONG-73: a replacement stored shifted rows twice](bugs/WRONG-73-shifted-rows.md)
+- [WRONG-74: the advice to omit the number duplicated a corrected file](bugs/WRONG-74-advice-to-omit-the-number.md)
+- [WRONG-75: a shortened file left obsolete edges](bugs/WRONG-75-shortened-files.md)
+- [WRONG-76: one expired edge disabled the recognition of a corrected file of 0.2.0](bugs/WRONG-76-expired-edges-of-an-unrecorded-file.md)
+- [WRONG-77: an obsolete version of a file hid shifted rows](bugs/WRONG-77-shift-after-a-correction.md)
+- [WRONG-78: a moved last row of a file of 0.2.0 was not checked](bugs/WRONG-78-moved-last-row-of-0-2-0.md)
+- [WRONG-79: a backup at an unconfirmed time shortens a suppression (open)](bugs/WRONG-79-suppression-in-an-unconfirmed-backup.md)
+- [CRASH-1: node deletes aborted every server, and again at each restart](bugs/CRASH-1-node-deletes-exhaust-memory.md)
+- [CRASH-2: deleting a hub while memory was short aborted all replicas](bugs/CRASH-2-hub-delete-exhausts-memory.md)
+- [CRASH-3: a schema change that added indexes aborted every server](bugs/CRASH-3-new-index-exhausts-memory.md)
+- [CRASH-4: upserts of an edge type with many properties aborted every server](bugs/CRASH-4-wide-edges-exhaust-memory.md)
+- [CRASH-5: a hub split aborted its node, also at restart](bugs/CRASH-5-hub-split-exhausts-memory.md)
+- [CRASH-6: deletes left no room for a checkpoint or a snapshot](bugs/CRASH-6-deletes-fill-disk.md)
+- [CRASH-7: One query with regular expressions stopped ingestion and all queries](bugs/CRASH-7-regular-expressions-block-event-loops.md)
+- [CRASH-8: One distinct count on a hub stalled all replicas of its partition](bugs/CRASH-8-distinct-count-stalls-partition.md)
+- [CRASH-9: One read query aborted every replica of a partition](bugs/CRASH-9-one-query-aborts-all-replicas.md)
+- [CRASH-10: a compressed backfill exhausted a gateway's memory](bugs/CRASH-10-compressed-backfill.md)
+- [CRASH-11: after a backfill or a large query, the throttle never started](bugs/CRASH-11-free-heap-disables-throttle.md)
+- [CRASH-12: a server could not restart under the limit that it ran under](bugs/CRASH-12-restart-exceeds-limit.md)
+- [CRASH-13: a rebuild after a replaced disk aborted or filled the disk](bugs/CRASH-13-rebuild-exhausts-memory-or-disk.md)
+- [CRASH-14: an empty sequencer never rejoined over a slow link](bugs/CRASH-14-snapshot-lease.md)
+- [CRASH-15: throttled requests waited in the memory that was short](bugs/CRASH-15-throttled-requests.md)
+- [CRASH-16: Sorts, replies, subqueries, parameters and plans each exhausted a server's memory](bugs/CRASH-16-queries-exhaust-memory.md)
+- [CRASH-17: idle connections kept their reply buffers](bugs/CRASH-17-idle-reply-buffers.md)
+- [CRASH-18: An exception or a failed check in one query's state ended the server](bugs/CRASH-18-exception-ends-gateway.md)
+- [CRASH-19: a source halted on an intact log](bugs/CRASH-19-halts-on-intact-logs.md)
+- [CRASH-20: a source never passed a slow link, an aborted transaction or a large message](bugs/CRASH-20-sources-without-progress.md)
+- [CRASH-21: thousands of empty indexes blocked an idle cluster](bugs/CRASH-21-empty-indexes-block-servers.md)
+- [CRASH-21: Planning on a large schema and comparing long lists blocked other clients](bugs/CRASH-21-planning-and-comparisons-block-event-loops.md)
+- [CRASH-22: Cheap queries starved in five ways](bugs/CRASH-22-cheap-queries-starve.md)
+- [CRASH-23: Bolt drivers did not fail over](bugs/CRASH-23-driver-failover.md)
+- [CRASH-24: a leader that received slowly never handed over](bugs/CRASH-24-slow-inbound-link.md)
+- [CRASH-25: a restarted gateway could not catch up with many large catalogs](bugs/CRASH-25-feed-update-bytes.md)
+- [CRASH-26: adding a node failed while closing was stalled](bugs/CRASH-26-membership-while-stalled.md)
+- [CRASH-27: one replica that was short of memory stopped all upserts](bugs/CRASH-27-one-replica-short-of-memory.md)
+- [CRASH-27: one sequencer down and another restarted stopped all writes](bugs/CRASH-27-sequencer-restart-record.md)
+- [CRASH-28: the console froze or failed](bugs/CRASH-28-console-freezes.md)
+- [CRASH-29: a request inside a paused gateway holds up its stream](bugs/CRASH-29-request-in-paused-gateway.md)
+- [CRASH-30: one stalled partition stopped a whole source](bugs/CRASH-30-stalled-partition.md)
+- [CRASH-31: new streams fail once `max_stream_count` is reached (open)](bugs/CRASH-31-stream-limit.md)
+- [CRASH-32: limits per worker, slow restarts and legal queries that do not fit (open)](bugs/CRASH-32-large-work.md)
+- [CRASH-33: early requests locked out their predecessor](bugs/CRASH-33-early-requests.md)
+- [CRASH-34: sources took all file descriptors](bugs/CRASH-34-source-descriptors.md)
+- [CRASH-35: Large values in sub-requests aborted a gateway](bugs/CRASH-35-large-sub-requests.md)
+- [CRASH-36: a restart sometimes deadlocked inside jemalloc](bugs/CRASH-36-start-deadlocks-in-jemalloc.md)
+- [CRASH-37: String functions in the bound of an edge scan blocked all replicas](bugs/CRASH-37-string-functions-in-scan-bounds.md)
+- [CRASH-38: Matches of timed-out queries occupied all of a gateway's query workers](bugs/CRASH-38-long-matches-occupy-workers.md)
+- [CRASH-39: large transactions halted a source as compacted (never released)](bugs/CRASH-39-marker-after-restart.md)
+- [CRASH-40: a routing table named only dead routers](bugs/CRASH-40-dead-routers.md)
+- [CRASH-41: one request aborted a node that alone was short of memory](bugs/CRASH-41-minority-node-aborts.md)
+- [CRASH-42: without a leader, the last gateway routed drivers only to dead ones](bugs/CRASH-42-last-gateway-routing.md)
+- [CRASH-43: small indexes stopped all writes on an almost empty disk](bugs/CRASH-43-empty-index-capacity.md)
+- [CRASH-44: with one sequencer down, a second restart of another stopped all writes](bugs/CRASH-44-second-restart.md)
+- [CRASH-45: `cluster start` failed on a busy host with "no gateway is running"](bugs/CRASH-45-start-misses-its-gateways.md)
+- [CRASH-46: one empty sequencer disk aborted the leader under a memory limit](bugs/CRASH-46-snapshot-held-whole.md)
+- [CRASH-47: `trust-sequencer`, run by root, left a file that the service could not read](bugs/CRASH-47-override-by-root.md)
+- [CRASH-48: waiting requests and receive buffers ended sequencers](bugs/CRASH-48-held-batches-abort-leader.md)
+- [CRASH-49: a source stopped at a batch that exceeded the remaining memory](bugs/CRASH-49-source-batch-cost.md)
+- [CRASH-50: schema changes ended all storage nodes](bugs/CRASH-50-retained-catalogs.md)
+- [CRASH-51: a refused `trust-sequencer` left a lock file of root](bugs/CRASH-51-refused-override-left-a-lock.md)
+- [CRASH-52: a leader that alone was short of memory ended](bugs/CRASH-52-leader-short-of-memory.md)
+- [CRASH-53: the catalogs of replica moves stopped all writes](bugs/CRASH-53-catalogs-of-moves.md)
+- [CRASH-54: an unresponsive first router stops the JavaScript driver](bugs/CRASH-54-unresponsive-first-router.md)
+- [CRASH-55: after a reboot, an empty replica that a move had placed blocked the election](bugs/CRASH-55-empty-moved-replica.md)
+- [CRASH-56: the source of a slow copy never applied an epoch again](bugs/CRASH-56-source-of-slow-copy.md)
+- [CRASH-57: a leader that alone was short of memory stopped ingestion for good](bugs/CRASH-57-leader-without-successor.md)
+- [CRASH-58: the unprocessed input of many connections ended a gateway](bugs/CRASH-58-client-input-without-budget.md)
+- [CRASH-59: a drain that did not fit stopped all writes, also after its cancellation](bugs/CRASH-59-drain-that-does-not-fit.md)
+- [CRASH-60: large requests ended the leader of five sequencers](bugs/CRASH-60-copies-for-followers.md)
+- [CRASH-61: a copy never ended if its source was short of memory](bugs/CRASH-61-copy-stalls-on-a-source-without-memory.md)
+- [CRASH-62: a sequencer without a vote raises the majority of the throttle](bugs/CRASH-62-member-without-a-vote.md)
+- [CRASH-63: a failed allocation for one TLS connection ended the process](bugs/CRASH-63-failed-tls-allocation.md)
+- [CRASH-64: each worker copied the gateway's streams and catalogs](bugs/CRASH-64-worker-copies-of-gateway-state.md)
+- [CRASH-65: the hashes of streams ended a sequencer](bugs/CRASH-65-stream-hashes.md)
+- [CRASH-66: one large schema ended the storage nodes with many replicas](bugs/CRASH-66-edge-properties-in-each-replica.md)
+- [CRASH-67: stream positions filled a replica's disk for good](bugs/CRASH-67-uncharged-position-slices.md)
+- [CRASH-68: a mapping's comparisons cost no steps, so one message blocked its source](bugs/CRASH-68-comparisons-without-steps.md)
+- [CRASH-69: catalogs in history files were outside the memory bounds](bugs/CRASH-69-catalogs-in-history-files.md)
+- [CRASH-70: a follower with very little memory ends instead of lagging (open)](bugs/CRASH-70-small-follower.md)
+- [CRASH-71: many edge types without properties ended a storage node](bugs/CRASH-71-edge-types-in-each-replica.md)
+- [CRASH-72: thousands of empty indexes ended a storage node](bugs/CRASH-72-empty-indexes-in-each-replica.md)
+- [CRASH-73: a fast load of an indexed property passed the disk throttle](bugs/CRASH-73-replicated-index-passes-disk-throttle.md)
+- [CRASH-74: ingestion stalled once the snapshot exceeded `max_log_bytes`](bugs/CRASH-74-snapshot-exceeds-max-log-bytes.md)
+- [CRASH-75: edge updates that widen whole blocks pass the throttle](bugs/CRASH-75-widened-edge-blocks.md)
+- [CRASH-76 (open): the checkpoints of storage nodes that share a file system do not fit together](bugs/CRASH-76-checkpoints-on-a-shared-disk.md)
+- [CRASH-77: a promotion logged a page before it checked the page's cost](bugs/CRASH-77-page-logged-before-its-check.md)
+- [CRASH-78: a new leader forgets the charges of the backlog (open)](bugs/CRASH-78-new-leader-forgets-charges.md)
+- [CRASH-79: a follower with a slow disk buffered too much of a snapshot](bugs/CRASH-79-snapshot-buffer.md)
+- [SEC-1: input after a TLS `close_notify` was buffered without a limit](bugs/SEC-1-input-after-close-notify.md)
+- [SEC-2: request headers alone made a gateway allocate gigabytes](bugs/SEC-2-declared-body-size.md)
+- [SEC-3: clients without a token blocked other clients](bugs/SEC-3-clients-without-a-token.md)
+- [SEC-4: a revoked token kept working](bugs/SEC-4-revoked-token.md)
+- [SEC-5: deleted data stayed on a drained node](bugs/SEC-5-deleted-data-stays-on-drained-node.md)
+- [SEC-6: error messages printed control characters](bugs/SEC-6-control-characters-in-errors.md)
+- [SEC-6: halt causes showed refused values, and a retired secret decrypted Kafka passwords](bugs/SEC-6-kafka-causes-and-secrets.md)
+- [SEC-7: a routing table listed an empty address](bugs/SEC-7-empty-bolt-address.md)
+- [SEC-8: a `read` token read deleted values in the quarantine](bugs/SEC-8-quarantine-contents.md)
+- [SEC-9: the built binary loaded libraries from the working directory](bugs/SEC-9-libraries-from-working-directory.md)
+- [SEC-10: JSON output carried a producer's control characters to the terminal](bugs/SEC-10-control-characters-in-json.md)
+- [SEC-11: a replaced password stayed in the snapshot of a quiet cluster](bugs/SEC-11-replaced-password-on-a-quiet-cluster.md)
+- [SEC-12: deleted data stayed on running storage nodes](bugs/SEC-12-deleted-data-after-a-failed-copy.md)
+- [SEC-13: a deleted hub was split again, so its id stayed in the files](bugs/SEC-13-deleted-hub-is-split-again.md)
+- [PROMISE-1: a backup failed although the cluster could serve it](bugs/PROMISE-1-backup-through-faults.md)
+- [PROMISE-2: `AND` in `WHERE` did not guard a constant](bugs/PROMISE-2-guarded-constants-in-where.md)
+- [PROMISE-3: steady readers lost the end of a response](bugs/PROMISE-3-truncated-responses.md)
+- [PROMISE-4: four broken promises of Bolt](bugs/PROMISE-4-bolt-errors-and-routing.md)
+- [PROMISE-5: /readyz passed with inbound packet loss, and failed on a healthy gateway](bugs/PROMISE-5-readiness-and-packet-loss.md)
+- [PROMISE-6: replies come after their deadline under overload](bugs/PROMISE-6-late-replies.md)
+- [PROMISE-7: a later restore had lower epochs](bugs/PROMISE-7-epochs-and-schema-of-a-restore.md)
+- [PROMISE-8: clients gave up on ordinary faults](bugs/PROMISE-8-clients-give-up.md)
+- [PROMISE-9: A new property failed as a computed key on another gateway](bugs/PROMISE-9-computed-key-of-newer-schema.md)
+- [PROMISE-9: at_epoch expired within the retention on a restarted gateway](bugs/PROMISE-9-retained-epochs-after-gateway-restart.md)
+- [PROMISE-10: over TLS, the connection limit sent no 503](bugs/PROMISE-10-connection-limit-over-tls.md)
+- [PROMISE-10: workers never learned an added node's address](bugs/PROMISE-10-worker-addresses.md)
+- [PROMISE-11: refusals of ordinary files did not name the cause](bugs/PROMISE-11-refusals-without-cause.md)
+- [PROMISE-12: Bolt's RESET did not interrupt a query](bugs/PROMISE-12-bolt-reset.md)
+- [PROMISE-12: the documents contradicted each other and the brief](bugs/PROMISE-12-contradictions.md)
+- [PROMISE-13: the status hid a replica that had stopped following the log](bugs/PROMISE-13-status-hides-lagging-replica.md)
+- [PROMISE-14: a changed failure domain was ignored](bugs/PROMISE-14-changed-failure-domain.md)
+- [PROMISE-15: `backup verify` and `restore` failed on about 1,020 partitions](bugs/PROMISE-15-descriptor-limit.md)
+- [PROMISE-16: later queries of a transaction waited their whole timeout for a silent partition](bugs/PROMISE-16-staleness-in-transaction.md)
+- [PROMISE-17: a leader with a long link delay never handed over](bugs/PROMISE-17-delayed-leader.md)
+- [PROMISE-18: a drain returned while the sequencer still voted](bugs/PROMISE-18-drain-waits-for-vote.md)
+- [PROMISE-19: A variable-length pattern with a bound list enumerated all paths](bugs/PROMISE-19-bound-edge-list.md)
+- [PROMISE-20: `collect` of 170,000 nodes exceeded `max_expression_steps`](bugs/PROMISE-20-collect-of-nodes-exceeds-steps.md)
+- [PROMISE-21: a spare with a full disk blocked a rebuild](bugs/PROMISE-21-full-spare.md)
+- [PROMISE-22: a drain left no quorum](bugs/PROMISE-22-drain-quorum.md)
+- [PROMISE-23: with sequencers in two zones, one dead member stopped writes](bugs/PROMISE-23-two-zones.md)
+- [PROMISE-24: `ingest` failed on a file that the stream had accepted a million events before](bugs/PROMISE-24-old-file-replay.md)
+- [PROMISE-25: a 0.2.0 node on a full disk could not roll back](bugs/PROMISE-25-rollback-without-ballast.md)
+- [PROMISE-26: a formatted sequencer that missed the first entry never voted](bugs/PROMISE-26-late-formatted-sequencer.md)
+- [PROMISE-27: A declared property of a value of mixed kinds was refused](bugs/PROMISE-27-mixed-elements-refused.md)
+- [PROMISE-28: an unconfirmed time refused queries that do not read it, and passed some that do](bugs/PROMISE-28-clock-usage.md)
+- [PROMISE-29: A scan with a large pattern missed the default timeout](bugs/PROMISE-29-regex-scan-slowdown.md)
+- [PROMISE-30: ordinary mappings halted their source (never released)](bugs/PROMISE-30-ordinary-mappings-halt.md)
+- [PROMISE-31: valid multi-line cells were refused](bugs/PROMISE-31-multi-line-cells-refused.md)
+- [PROMISE-32: a backfill of large batches in many partitions was 8 times slower](bugs/PROMISE-32-large-batches-in-many-partitions.md)
+- [PROMISE-33: with one sequencer down and the leader restarted, one wrong clock stopped ingestion](bugs/PROMISE-33-unheard-sequencer.md)
+- [PROMISE-34: two computed ids joined by `OR` no longer started the query](bugs/PROMISE-34-computed-ids-joined-by-or.md)
+- [PROMISE-35: a guard against a text placeholder halted a mapped source](bugs/PROMISE-35-placeholder-comparisons.md)
+- [PROMISE-36: `query` and `shell` repeated a timed-out query on every gateway](bugs/PROMISE-36-timed-out-query-was-repeated.md)
+- [PROMISE-37: data rows were refused as a header or a title](bugs/PROMISE-37-rows-refused-as-headers.md)
+- [PROMISE-38: each new session of a transactional topic stalled for seconds](bugs/PROMISE-38-serial-marker-scans.md)
+- [PROMISE-39: an empty mount point counted as data](bugs/PROMISE-39-empty-mount-points.md)
+- [PROMISE-40: a changed failure domain kept every node from starting](bugs/PROMISE-40-changed-domain-stops-nodes.md)
+- [PROMISE-41: one slewed clock failed fresh queries on healthy gateways](bugs/PROMISE-41-slewed-clock-fails-fresh-queries.md)
+- [PROMISE-42: `cluster start` waited for its whole timeout with an `ingest` token](bugs/PROMISE-42-start-waits-with-an-ingest-token.md)
+- [PROMISE-43: a stream's hashes exceeded a lowered `max_request_bytes` in a restore](bugs/PROMISE-43-stream-state-exceeds-request-limit.md)
+- [PROMISE-44: a spare without memory blocked a rebuild](bugs/PROMISE-44-spare-short-of-memory.md)
+- [PROMISE-45: a sequencer with a full disk left the status healthy](bugs/PROMISE-45-sequencer-disk-full.md)
+- [PROMISE-46: a source fell behind one busy partition among 128](bugs/PROMISE-46-busy-partition.md)
+- [PROMISE-47: a stopped spare failed every bounded query](bugs/PROMISE-47-stopped-spare-fails-bounded-queries.md)
+- [PROMISE-48: a damaged backup cancelled another restore](bugs/PROMISE-48-damaged-backup-cancels-restore.md)
+- [PROMISE-49: a list of ids of several labels was refused before a later label](bugs/PROMISE-49-mixed-id-list.md)
+- [PROMISE-50: milliseconds of late 1969 were refused after the upgrade](bugs/PROMISE-50-milliseconds-of-1969.md)
+- [PROMISE-51: a parameter from 2^63 to 2^64 is refused (not a bug)](bugs/PROMISE-51-parameters-below-2-to-the-64.md)
+- [PROMISE-52: the lookup of excerpts overflowed on a long string id](bugs/PROMISE-52-lookup-overflowed.md)
+- [PROMISE-53: the tracking of a null exceeded a mapping's step limit](bugs/PROMISE-53-tracking-steps.md)
+- [PROMISE-54: two ordinary producers made every bounded query fail](bugs/PROMISE-54-two-producers-block-freshness.md)
+- [PROMISE-55: an optional field in a list comprehension halted a mapped source (never released)](bugs/PROMISE-55-optional-field-in-list-filter.md)
+- [PROMISE-56: a placeholder beside an alternative still halted a mapped source (never released)](bugs/PROMISE-56-field-of-several-types.md)
+- [PROMISE-57: a log lease outlasted a short `erasure_delay_ms`](bugs/PROMISE-57-log-lease-outlasts-erasure.md)
+- [PROMISE-58: a rebuild alternated between two spares](bugs/PROMISE-58-rebuild-alternates.md)
+- [PROMISE-59: a new backup left a cluster of 0.2.0 in an incomplete restore](bugs/PROMISE-59-new-backup-in-old-cluster.md)
+- [PROMISE-60: a label test in `WHERE` refused queries that have rows](bugs/PROMISE-60-label-test-refuses-rows.md)
+- [PROMISE-61: an idle Bolt connection with TLS delayed a stop](bugs/PROMISE-61-idle-tls-connection-delays-stop.md)
+- [PROMISE-62: two sequencers below their memory reserve depended on the third](bugs/PROMISE-62-no-sequencer-sends-epochs.md)
+- [PROMISE-63: a query on a stalled partition used its timeout once per URL](bugs/PROMISE-63-stalled-query-repeated.md)
+- [PROMISE-64: two overlapping restores of a damaged backup left the cluster unavailable](bugs/PROMISE-64-overlapping-damaged-restores.md)
+- [PROMISE-65: `restore` could not replace an interrupted restore on a cluster of 0.2.0](bugs/PROMISE-65-replacement-on-the-second-release.md)
+- [PROMISE-66: the disjoint parts of a sorted table were refused as overlapping](bugs/PROMISE-66-sorted-parts-refused.md)
+- [PROMISE-67: a list of patterns with Unicode classes no longer fitted the cache](bugs/PROMISE-67-pattern-list-exceeds-cache.md)
+- [PROMISE-68: the example producer returned to a failed gateway](bugs/PROMISE-68-example-producer-returns-to-failed-gateway.md)
+- [PROMISE-69: `import --number-rows` refused disjoint files with a few equal rows](bugs/PROMISE-69-disjoint-files-refused.md)
+- [PROMISE-70: readiness missed outbound packet loss on a gateway that mostly receives](bugs/PROMISE-70-outbound-loss-is-outvoted.md)
+- [PROMISE-71: reads failed for a moment after closing had stalled](bugs/PROMISE-71-reads-fail-after-idle-stall.md)
+- [PROMISE-72: a valid message of 300 items halted its source (never released)](bugs/PROMISE-72-quadratic-null-tracking.md)
+- [PROMISE-73: an earlier query kept a list of patterns out of the cache](bugs/PROMISE-73-shared-matchers-stayed.md)
+- [PROMISE-74: ids of several labels were refused beside a label test](bugs/PROMISE-74-mixed-ids-beside-a-label-test.md)
+- [PROMISE-75: an intact restore failed beside concurrent runs](bugs/PROMISE-75-concurrent-completion.md)
+- [PROMISE-76: a backup's sources did not fit a cluster with the same limits](bugs/PROMISE-76-source-metadata-limits.md)
+- [PROMISE-77: the drain of a node with a changed address could not be cancelled](bugs/PROMISE-77-drain-after-address-change.md)
+- [PROMISE-78: an idle Python driver failed after a graceful restart](bugs/PROMISE-78-idle-python-driver.md)
+- [PROMISE-79: the order of operands in an iteration decided whether a source halted (never released)](bugs/PROMISE-79-operand-order-in-iteration.md)
+- [PROMISE-80: the status was healthy while a sequencer's disk was stalled](bugs/PROMISE-80-stalled-sequencer-disk.md)
+- [PROMISE-81: all gateways failed `/readyz` when a stalled partition resumed](bugs/PROMISE-81-unready-after-a-stall.md)
+- [PROMISE-83: a spare with a stalled disk blocked a rebuild](bugs/PROMISE-83-stalled-spare-blocks-a-rebuild.md)
+- [PROMISE-84: an empty node did not join sequencers of 0.2.0 if its file listed sequencers that were not added yet](bugs/PROMISE-84-sequencers-not-yet-added.md)
+- [PROMISE-85: a gateway on an empty disk listed running nodes as down during an election](bugs/PROMISE-85-status-of-an-empty-gateway.md)
+- [PROMISE-86: during an upgrade, a 0.2.0 gateway that restarted in a young cluster answered nothing](bugs/PROMISE-86-catalog-of-epoch-zero.md)
+- [PROMISE-87: a rebalance could end without a move](bugs/PROMISE-87-rebalance-ends-early.md)
+- [PROMISE-88: Bolt connections are closed below the documented limit on input](bugs/PROMISE-88-bolt-input-counts-capacity.md)
+- [PROMISE-89: an explicit null is attributed to an unrelated missing field](bugs/PROMISE-89-explicit-null-in-derived-list.md)
+- [PROMISE-90: a part that no row reaches fails the whole query](bugs/PROMISE-90-unreached-part-fails-query.md)
+- [PROMISE-91: the number of a removed node could be added again](bugs/PROMISE-91-number-of-a-removed-node.md)
+- [PROMISE-92: a sequencer kept deleted data beyond a short `erasure_delay_ms`](bugs/PROMISE-92-short-erasure-delay.md)
+- [PROMISE-93: a stalled spare blocked the rebuild of one of several replicas](bugs/PROMISE-93-stalled-spare-keeps-one-replica.md)
+- [PROMISE-94: an expected value was a type error in a field with a default](bugs/PROMISE-94-expected-value-in-a-field-with-a-default.md)
+- [PROMISE-95: deletes of split hubs were refused while memory was short](bugs/PROMISE-95-hub-delete-under-memory-pressure.md)
+- [PROMISE-96: ids that a filter on stored data removes failed a query during a rolling upgrade](bugs/PROMISE-96-filtered-ids-during-an-upgrade.md)
+- [PROMISE-97: cancelling the drain of a node with a changed address did not end its moves](bugs/PROMISE-97-cancelled-drain-with-a-new-address.md)
+- [PROMISE-98: a gateway's first status called a stopped sequencer healthy](bugs/PROMISE-98-first-status-of-a-gateway.md)
+- [PROMISE-99: an earlier conjunct did not guard a row's computed key](bugs/PROMISE-99-unguarded-row-key.md)
+- [PROMISE-100: the typing check made valid batch queries quadratic](bugs/PROMISE-100-quadratic-typing-check.md)
+- [PROMISE-101: quantifiers, simple CASE and guards on other lists were still refused](bugs/PROMISE-101-more-correct-queries-refused.md)
+- [PROMISE-102: a field with a default was a type error in a chain, or beside arithmetic](bugs/PROMISE-102-defaulted-field-in-chains-and-arithmetic.md)
+- [PROMISE-103: a node received a replica after its drain had returned](bugs/PROMISE-103-drained-target-gets-a-replica.md)
+- [PROMISE-104: a storage node that has lost only its file `log-id` stops](bugs/PROMISE-104-lost-log-id-file.md)
+- [PROMISE-105: `backup` and `status` did not fail over after a 503](bugs/PROMISE-105-failover-after-503.md)
+- [PROMISE-106: a repeated list of alternatives no longer compiled](bugs/PROMISE-106-repeated-alternatives.md)
+- [PROMISE-107: Bolt's RESET does not interrupt a query behind large pipelined messages (open)](bugs/PROMISE-107-reset-behind-large-message.md)
+- [PROMISE-108: `backup recover` lacked positions of an epoch with thousands of streams](bugs/PROMISE-108-truncated-position-slice.md)
+- [PROMISE-109: negations, tuples and alternatives were refused beside a label test](bugs/PROMISE-109-negated-and-alternative-ids-refused.md)
+- [PROMISE-110: a guard above the step limit made the typing check refuse a correct query](bugs/PROMISE-110-expensive-guard-refuses-query.md)
+- [PROMISE-111: `import` did not retry the first request of a sender thread](bugs/PROMISE-111-first-request-of-a-sender.md)
+- [PROMISE-112: an id of another label was refused after an alias, a function or an aggregate](bugs/PROMISE-112-derived-ids-refused.md)
+- [PROMISE-113: a backup with many edge properties did not restore into an equal cluster](bugs/PROMISE-113-restore-of-a-large-schema.md)
+- [PROMISE-114: an undocumented refusal of a replay after a topic grew from one partition](bugs/PROMISE-114-replay-after-growth.md)
+- [PROMISE-115: invalid arguments exited with status 1](bugs/PROMISE-115-exit-status-of-invalid-arguments.md)
+- [PROMISE-116: three untrue statements about `import` and `backup verify`](bugs/PROMISE-116-untrue-import-and-backup-statements.md)
+- [PROMISE-117: three changes of the query language had no upgrade step](bugs/PROMISE-117-sort-key-with-rand.md)
+- [PROMISE-118: a repeated import of 0.2.0 failed, and invalid arguments exited with 1](bugs/PROMISE-118-repeated-import-and-exit-statuses.md)
+- [PROMISE-119: new daily files with recurring endpoints were refused after an upgrade](bugs/PROMISE-119-daily-files-with-recurring-endpoints.md)
+- [PROMISE-120: an unchanged file counted as a shortened version of an unrelated file](bugs/PROMISE-120-unrelated-files-with-one-first-number.md)
+- [PROMISE-121: a promotion waits for a page that would fit (open)](bugs/PROMISE-121-promotion-waits-for-its-estimate.md)
+- [PROMISE-122: a failed conversion in an unselected member invalidates the message](bugs/PROMISE-122-conversion-in-an-unselected-member.md)
+- [PROMISE-123: an obsolete version of a numbered file blocks later corrections](bugs/PROMISE-123-obsolete-version-blocks-a-correction.md)
+- [TEST-1: `test_unread_responses_are_bounded` failed once in CI](bugs/TEST-1-unread-responses.md)
+- [TEST-2: The comparison with Neo4j accepted wrong results](bugs/TEST-2-neo4j-comparison-accepted-wrong-results.md)
+- [TEST-3: CI's recorded history checks no deadline or freshness](bugs/TEST-3-history-coverage.md)
+- [TEST-4: a simulation seed did not always give the same run](bugs/TEST-4-simulation-depends-on-addresses.md)
+- [TEST-5: a new mock Kafka cluster already has the test's topic](bugs/TEST-5-mock-topic-exists.md)
+- [TEST-6: a console test lost its double click under load](bugs/TEST-6-double-click-under-load.md)
+- [TEST-7: stopping a mock broker could abort the test process](bugs/TEST-7-mock-broker-aborts.md)
+- [TEST-8: a test could miss every checkpoint that it meant to stall](bugs/TEST-8-checkpoint-removes-leased-files.md)
+- [TEST-9: a test's memory limit ignored the threads of a restart](bugs/TEST-9-thread-stacks-after-a-restart.md)
+- [TEST-10: a test killed a node twice](bugs/TEST-10-signal-to-an-exited-node.md)

@@ -1,6 +1,6 @@
 """Puts the driver's threads on the CPUs that a pinned local cluster leaves to its clients.
 
-See journal/benchmark-cpu-pinning.md."""
+See journal/design/benchmark-cpu-pinning.md."""
 
 import contextlib
 import itertools

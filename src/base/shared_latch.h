@@ -4,7 +4,7 @@
 // current ones, but only up to a timeout, after which it admits readers again. So a preempted
 // reader does not stall the other readers, and readers may acquire latches in any order.
 // Neither side starves: the timeout doubles with each failure, and the readers that waited for one
-// write enter before the next. See journal/shared-readers.md.
+// write enter before the next. See journal/design/shared-readers.md.
 //
 // Threads: any number read. One at a time calls the writer's functions, and holds no other latch.
 #pragma once

@@ -19,7 +19,7 @@ namespace epochgraph {
 namespace {
 
 // A node that serves short reads exports in a fifth of its time, so a backup's speed comes from
-// using many nodes at once (journal/backup.md).
+// using many nodes at once (journal/design/backup.md).
 constexpr std::size_t kDefaultExportThreadCount = 12;
 constexpr int kMaxAttemptCount = 5;
 constexpr std::size_t kVerifyThreadCount = 8;

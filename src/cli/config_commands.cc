@@ -12,7 +12,7 @@
 #include "io/input_file.h"
 #include "io/posix_file_system.h"
 #include "io/socket_address.h"
-#include "rpc/access_control.h"
+#include "transport/access_control.h"
 
 namespace epochgraph {
 namespace {

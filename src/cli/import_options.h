@@ -5,7 +5,7 @@
 #include <string>
 #include <vector>
 
-#include "tools/import/csv_header.h"
+#include "tools/csv/csv_header.h"
 
 namespace epochgraph {
 

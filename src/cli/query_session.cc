@@ -2,7 +2,7 @@
 
 #include "base/json_writer.h"
 #include "base/text.h"
-#include "tools/import/csv_parser.h"
+#include "tools/csv/csv_parser.h"
 #include "tools/json_document.h"
 #include "tools/usage_error.h"
 

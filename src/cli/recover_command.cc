@@ -6,15 +6,15 @@
 
 #include <filesystem>
 
-#include "api/kafka/source_backup.h"
 #include "base/codec.h"
 #include "base/json_writer.h"
 #include "base/text.h"
 #include "cli/commands.h"
 #include "config/data_directory.h"
+#include "kafka/state/source_backup.h"
 #include "model/schema_json.h"
-#include "rpc/recovery_record.h"
-#include "rpc/source_streams.h"
+#include "rpc/metadata/recovery_record.h"
+#include "rpc/metadata/source_streams.h"
 #include "sequencer/admission/replay_check.h"
 #include "server/log_id_file.h"
 #include "storage/reads/partition_exporter.h"

@@ -10,7 +10,7 @@
 #include "cli/statement_splitter.h"
 #include "cli/text_table.h"
 #include "model/schema_json.h"
-#include "tools/import/csv_parser.h"
+#include "tools/csv/csv_parser.h"
 
 namespace epochgraph {
 namespace {

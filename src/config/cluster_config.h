@@ -29,8 +29,8 @@ struct SecurityConfig {
   std::string certificate_file;
   std::string private_key_file;
   // Off by default, because anyone on the path can then read tokens and alter traffic. It saves the
-  // CPU time of TLS, which adds 11% (journal/transport-security.md). Turn it on only on a network
-  // that is already encrypted.
+  // CPU time of TLS, which adds 11% (journal/design/transport-security.md). Turn it on only on a
+  // network that is already encrypted.
   bool allow_plain_text = false;
 };
 

@@ -34,7 +34,7 @@ struct LayoutOptions {
   std::uint32_t gateway_count = 0;       // One per 2 partitions up to a limit, at least 2.
   // With an explicit `gateway_count`, and in a local cluster, gateways are otherwise processes of
   // their own, so that a storage node's failure ends no client connection. Turn it on if CPU is the
-  // limit: it gained 3% to 29% of throughput (journal/query-cpu-cost.md).
+  // limit: it gained 3% to 29% of throughput (journal/design/query-cpu-cost.md).
   bool are_gateways_colocated = false;
   bool has_gateway_per_host = false;  // Replaces the other options for gateways.
   std::uint16_t base_port = kDefaultBasePort;

@@ -8,7 +8,7 @@
 
 #include "config/cluster_config.h"
 #include "io/file_descriptor.h"
-#include "rpc/log_binding.h"
+#include "transport/log_binding.h"
 
 namespace epochgraph {
 

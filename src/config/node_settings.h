@@ -8,11 +8,11 @@
 
 #include "api/bolt/settings.h"
 #include "api/http/http_server.h"
-#include "api/kafka/source_settings.h"
 #include "gateway/gateway_settings.h"
-#include "rpc/tcp_network.h"
+#include "kafka/source_settings.h"
 #include "sequencer/settings.h"
 #include "storage/storage_settings.h"
+#include "transport/tcp_network.h"
 
 namespace epochgraph {
 

@@ -1,5 +1,5 @@
 // Decides whether an event loop polls before it sleeps. A wake-up takes 40 to 150 microseconds,
-// and may put the thread on a busy CPU. See journal/workers.md.
+// and may put the thread on a busy CPU. See journal/design/workers.md.
 #pragma once
 
 #include <algorithm>

@@ -46,7 +46,7 @@ inline Error make_system_error(std::string_view action, std::string_view subject
 
 // Raises the process's soft limit on open descriptors to its hard limit, and grows the kernel's
 // descriptor table. Call it at start-up: in a process with threads, each doubling of that table
-// blocks its caller for an RCU grace period (journal/deadlines.md). An entry takes 8 bytes.
+// blocks its caller for an RCU grace period (journal/design/deadlines.md). An entry takes 8 bytes.
 inline void raise_descriptor_limit() {
   rlimit limit{};
   getrlimit(RLIMIT_NOFILE, &limit);

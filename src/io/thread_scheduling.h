@@ -1,6 +1,7 @@
 // Hints for the kernel's scheduler. They need no privilege, keep the thread's nice value, and leave
 // a policy that the operator chose, such as a real-time one, unchanged. A kernel that refuses or
-// ignores a hint (time slices need Linux 6.12) only costs latency. See journal/cpu-scheduling.md.
+// ignores a hint (time slices need Linux 6.12) only costs latency. See
+// journal/design/cpu-scheduling.md.
 #pragma once
 
 #include <cstddef>

@@ -1,6 +1,6 @@
 // The catalog of a bulk load's rows. It differs from the cluster's only if the load replaces the
 // schema, which takes effect in the commit epoch: no replica applies that epoch to its old graph.
-// See journal/PROMISE-7-epochs-and-schema-of-a-restore.md.
+// See journal/bugs/PROMISE-7-epochs-and-schema-of-a-restore.md.
 #pragma once
 
 #include "model/catalog.h"

@@ -1,5 +1,5 @@
 // Applies merge rules: reduces the updates of an upsert to the values that it overwrites.
-// Each rule is commutative and associative. See journal/merge-rules.md.
+// Each rule is commutative and associative. See journal/design/merge-rules.md.
 #pragma once
 
 #include <absl/functional/function_ref.h>

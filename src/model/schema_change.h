@@ -1,4 +1,4 @@
-// The rules by which one schema may follow another. See journal/schema-changes.md.
+// The rules by which one schema may follow another. See journal/design/schema-changes.md.
 #pragma once
 
 #include "base/result.h"

@@ -1,5 +1,5 @@
 // A delete_node with suppress_for makes the upserts that name its node no-ops until a deadline,
-// except that an edge still creates its other endpoint. See journal/suppression.md.
+// except that an edge still creates its other endpoint. See journal/design/suppression.md.
 #pragma once
 
 #include <algorithm>

@@ -74,9 +74,9 @@ struct MemberTable {
     if (voters.size() != kPairedVoterCount) return {};
     return voters;
   }
-  // The complete rule (journal/six-voters.md). Five of six may share only one domain with a quorum
-  // of the voters before or after a change. So they count only once the change to six is committed,
-  // and a change from six needs a majority of the six until it is committed.
+  // The complete rule (journal/design/six-voters.md). Five of six may share only one domain with a
+  // quorum of the voters before or after a change. So they count only once the change to six is
+  // committed, and a change from six needs a majority of the six until it is committed.
   template <typename GetSupport>
   bool has_quorum(const Log& log, LogIndex commit_index, GetSupport get_support) const {
     const std::span<const ServerId> previous_voters = get_previous_voters(log, commit_index);

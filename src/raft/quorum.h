@@ -1,4 +1,4 @@
-// The quorum rule for elections, commits and reads (journal/sequencer-recovery.md).
+// The quorum rule for elections, commits and reads (journal/design/sequencer-recovery.md).
 #pragma once
 
 #include <absl/container/inlined_vector.h>

@@ -1,5 +1,5 @@
 // Enumerates the quorums of all small layouts, and checks how they intersect
-// (journal/six-voters.md). A set of members is a bit mask, in which member i has bit i - 1.
+// (journal/design/six-voters.md). A set of members is a bit mask, in which member i has bit i - 1.
 #include <fmt/ranges.h>
 #include <gtest/gtest.h>
 

@@ -1,1 +1,1 @@
-add_module(rpc epochgraph_io epochgraph_model PkgConfig::sodium)
+add_module(rpc epochgraph_resources PkgConfig::sodium)

@@ -1,4 +1,4 @@
-// The logged command of a bulk load. Each change is idempotent. See journal/bulk-load.md.
+// The logged command of a bulk load. Each change is idempotent. See journal/design/bulk-load.md.
 #pragma once
 
 #include <cstdint>

@@ -26,7 +26,7 @@
 #include "io/network.h"
 #include "model/catalog.h"
 #include "model/index_statistics.h"
-#include "rpc/resource_headroom.h"
+#include "resources/resource_headroom.h"
 
 namespace epochgraph {
 

@@ -2,7 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
-#include "rpc/resource_sampler.h"
+#include "resources/resource_sampler.h"
 #include "rpc/waiting_work.h"
 #include "sequencer/sequencer_member.h"
 

@@ -7,9 +7,9 @@
 #include "base/metrics.h"
 #include "base/result.h"
 #include "io/volatile_file.h"
-#include "rpc/log_binding.h"
 #include "rpc/server_context.h"
 #include "sequencer/settings.h"
+#include "transport/log_binding.h"
 
 namespace epochgraph {
 

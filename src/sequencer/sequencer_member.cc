@@ -2,7 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
-#include "rpc/unconfirmed_time.h"
+#include "rpc/metadata/unconfirmed_time.h"
 #include "sequencer/admission/relay_limits.h"
 #include "sequencer/admission/resource_limits.h"
 

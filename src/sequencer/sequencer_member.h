@@ -11,7 +11,7 @@
 #include "sequencer/admission/stream_state_pager.h"
 #include "sequencer/feed/gateway_feed.h"
 #include "sequencer/feed/slice_feed.h"
-#include "sequencer/leader.h"
+#include "sequencer/leader/leader.h"
 #include "sequencer/log/campaign_guard.h"
 #include "sequencer/log/log_trimmer.h"
 #include "sequencer/log/raft_driver.h"

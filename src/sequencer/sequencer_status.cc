@@ -1,5 +1,5 @@
 // The status and the metrics of SequencerMember.
-#include "rpc/unconfirmed_time.h"
+#include "rpc/metadata/unconfirmed_time.h"
 #include "sequencer/log/vote_shortage.h"
 #include "sequencer/sequencer_member.h"
 

@@ -11,11 +11,11 @@ void install_extent_hooks();
 
 // Makes the calling thread allocate from transparent huge pages, which can add a few megabytes to
 // the process. Call it at most once per thread. A saturated gateway touches the state of hundreds
-// of queries in turn, and waits for TLB misses. See journal/query-cpu-cost.md.
+// of queries in turn, and waits for TLB misses. See journal/design/query-cpu-cost.md.
 void allocate_from_huge_pages();
 
 // Returns free pages to the system within 1 s instead of 10 s. The buffers that a storage node
-// frees during a load vary in size, so few are reused. See journal/resident-memory.md.
+// frees during a load vary in size, so few are reused. See journal/design/resident-memory.md.
 void shorten_free_page_retention();
 
 // Makes the main thread's arena obey `oversize_threshold:0` in malloc_conf. jemalloc 5.3 leaves it

@@ -8,7 +8,7 @@
 #include "io/event_loop.h"
 #include "io/file_system.h"
 #include "model/catalog.h"
-#include "rpc/log_binding.h"
+#include "transport/log_binding.h"
 
 namespace epochgraph {
 

@@ -9,7 +9,7 @@
 #include "config/cluster_config.h"
 #include "io/event_loop.h"
 #include "io/tls.h"
-#include "rpc/access_control.h"
+#include "transport/access_control.h"
 
 namespace epochgraph {
 

@@ -5,7 +5,7 @@
 #include <algorithm>
 #include <thread>
 
-#include "api/http/source_routes.h"
+#include "api/http/routes/source_routes.h"
 #include "config/data_directory.h"
 #include "io/loop_visit.h"
 #include "io/thread_scheduling.h"

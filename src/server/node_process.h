@@ -6,10 +6,10 @@
 #include <optional>
 #include <string>
 
-#include "api/kafka/kafka_sources.h"
 #include "config/cluster_config.h"
 #include "io/linux_memory_monitor.h"
 #include "io/posix_file_system.h"
+#include "kafka/kafka_sources.h"
 #include "rpc/status_messages.h"
 #include "sequencer/sequencer.h"
 #include "server/client_distributor.h"

@@ -5,7 +5,7 @@
 
 #include "io/linux_memory_monitor.h"
 #include "io/posix_file_system.h"
-#include "rpc/resource_sampler.h"
+#include "resources/resource_sampler.h"
 
 namespace epochgraph {
 

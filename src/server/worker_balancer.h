@@ -1,6 +1,6 @@
 // Decides how many workers serve HTTP clients and reads, and which connections move between them. A
 // few busy workers send fewer and fuller messages than many idle ones, so only the first few are
-// active, and their number follows the load. It performs no I/O. See journal/workers.md.
+// active, and their number follows the load. It performs no I/O. See journal/design/workers.md.
 #pragma once
 
 #include <cstddef>

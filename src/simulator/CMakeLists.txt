@@ -1,2 +1,2 @@
 # Linked by tests only.
-add_module(simulator epochgraph_rpc)
+add_module(simulator epochgraph_transport)

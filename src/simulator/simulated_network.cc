@@ -2,7 +2,7 @@
 
 #include <algorithm>
 
-#include "rpc/peer_alias.h"
+#include "transport/peer_alias.h"
 
 namespace epochgraph {
 namespace {

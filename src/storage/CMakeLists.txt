@@ -1,2 +1,2 @@
-add_module(storage epochgraph_format epochgraph_rpc epochgraph_wal epochgraph_graph epochgraph_query)
+add_module(storage epochgraph_format epochgraph_transport epochgraph_wal epochgraph_graph epochgraph_query)
 target_link_libraries(storage_test PRIVATE epochgraph_sequencer epochgraph_simulator)

@@ -4,8 +4,8 @@
 
 #include "format/convert_fields.h"
 #include "format/storage_files.h"
-#include "rpc/log_binding.h"
 #include "storage/scheduling.h"
+#include "transport/log_binding.h"
 #include "wal/chunk_file.h"
 
 namespace epochgraph::storage {

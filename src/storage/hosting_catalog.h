@@ -6,7 +6,7 @@
 
 #include <vector>
 
-#include "rpc/resource_sampler.h"
+#include "resources/resource_sampler.h"
 #include "storage/storage_context.h"
 
 namespace epochgraph::storage {

@@ -2,7 +2,7 @@
 
 #include <algorithm>
 
-#include "rpc/resource_sampler.h"
+#include "resources/resource_sampler.h"
 
 namespace epochgraph::storage {
 namespace {

@@ -4,8 +4,8 @@
 
 #include <optional>
 
+#include "resources/resource_sampler.h"
 #include "rpc/dispute_messages.h"
-#include "rpc/resource_sampler.h"
 #include "storage/log/digest_producer.h"
 #include "storage/log/hub_service.h"
 #include "storage/log/index_page_reader.h"
@@ -46,7 +46,8 @@ class StorageServer::Components final : private StorageEvents {
                   [this](std::shared_ptr<WriteAheadLog> log, WalPosition end_position) {
                     start_following(std::move(log), end_position);
                   }),
-        sampler_(context_, context_.directory, [this] { return begin_resource_sample(); }),
+        sampler_(context_.loop, context_.memory, context_.file_system, context_.directory,
+                 [this] { return begin_resource_sample(); }),
         periodic_timer_(context_.loop, [this] { run_periodic_tasks(); }) {}
 
   Status start_role() {

@@ -1,5 +1,5 @@
 // The setting, common to sequencers and storage servers, that bounds how long deleted data stays in
-// their files (journal/erasure.md).
+// their files (journal/design/erasure.md).
 #pragma once
 
 #include <algorithm>

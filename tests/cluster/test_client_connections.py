@@ -15,7 +15,7 @@ from typing import Callable
 import pytest
 
 from clients.test_bolt_protocol import DISCARD, RUN, SUCCESS, BoltConnection
-from cluster.test_cli_security import Deployment, run_deployment
+from cluster.cli.test_cli_security import Deployment, run_deployment
 from harness.client import CONNECTION_ERRORS, wait_until
 from harness.cluster import BINARY, is_process_running
 

@@ -7,7 +7,7 @@ import signal
 
 import pytest
 
-from cluster.test_kafka import kafka  # noqa: F401
+from cluster.kafka.test_kafka import kafka  # noqa: F401
 from harness.client import wait_until
 from harness.cluster import run_command, select_node
 from harness.events import delete_node, make_conditional, suppress_node, upsert_edge, upsert_node

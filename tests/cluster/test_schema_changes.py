@@ -7,7 +7,7 @@ from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
-from cluster.test_kafka import kafka  # noqa: F401
+from cluster.kafka.test_kafka import kafka  # noqa: F401
 from harness.client import wait_until
 from harness.cluster import run_command
 from harness.events import upsert_edge, upsert_node

@@ -1,6 +1,6 @@
 """Kafka sources in the console's cluster panel."""
 
-from cluster.test_kafka_protocol import broker  # noqa: F401
+from cluster.kafka.test_kafka_protocol import broker  # noqa: F401
 from harness.cluster import Cluster
 from harness.console_page import ConsolePage
 from harness.events import upsert_node

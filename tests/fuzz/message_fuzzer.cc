@@ -5,11 +5,11 @@
 #include "raft/messages.h"
 #include "rpc/gateway_messages.h"
 #include "rpc/log_messages.h"
-#include "rpc/peer_handshake.h"
 #include "rpc/read_messages.h"
 #include "rpc/relay_messages.h"
 #include "rpc/status_messages.h"
 #include "tests/fuzz/bounded_query.h"
+#include "transport/peer_handshake.h"
 
 using namespace epochgraph;
 

@@ -5,7 +5,7 @@
 #include "model/event_parser.h"
 #include "model/schema_json.h"
 #include "tests/fuzz/fuzz_support.h"
-#include "tools/import/csv_event_mapping.h"
+#include "tools/csv/csv_event_mapping.h"
 
 using namespace epochgraph;
 

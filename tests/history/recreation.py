@@ -4,7 +4,7 @@ import shutil
 import time
 from pathlib import Path
 
-from cluster.test_write_preconditions import interrupt_restore
+from cluster.backup.test_write_preconditions import interrupt_restore
 from harness.cluster import Cluster, run_command
 from harness.events import upsert_edge, upsert_node
 from history import workload

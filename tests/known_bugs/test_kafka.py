@@ -2,7 +2,7 @@
 
 import pytest
 
-from cluster.test_kafka_protocol import broker, cluster, source  # noqa: F401
+from cluster.kafka.test_kafka_protocol import broker, cluster, source  # noqa: F401
 from harness.events import upsert_node
 from harness.kafka_source import Source
 from harness.scripted_broker import PartitionLog, ScriptedBroker

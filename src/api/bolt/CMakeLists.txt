@@ -1,1 +1,1 @@
-add_module(bolt epochgraph_rpc epochgraph_gateway)
+add_module(bolt epochgraph_transport epochgraph_gateway)

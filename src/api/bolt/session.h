@@ -14,7 +14,7 @@
 #include "api/bolt/settings.h"
 #include "api/bolt/value_writer.h"
 #include "gateway/gateway.h"
-#include "rpc/access_control.h"
+#include "transport/access_control.h"
 
 namespace epochgraph::bolt {
 

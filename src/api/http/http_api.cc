@@ -3,10 +3,10 @@
 #include <absl/strings/ascii.h>
 #include <absl/strings/match.h>
 
-#include "api/http/clock_routes.h"
-#include "api/http/load_routes.h"
 #include "api/http/origin_check.h"
-#include "api/http/route_forwarding.h"
+#include "api/http/routes/clock_routes.h"
+#include "api/http/routes/load_routes.h"
+#include "api/http/routes/route_forwarding.h"
 #include "gateway/query/session.h"
 
 namespace epochgraph {

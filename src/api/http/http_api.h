@@ -9,9 +9,9 @@
 #include <memory>
 
 #include "api/http/http_server.h"
-#include "api/http/routes.h"
+#include "api/http/routes/routes.h"
 #include "gateway/gateway.h"
-#include "rpc/access_control.h"
+#include "transport/access_control.h"
 
 namespace epochgraph {
 

@@ -14,7 +14,7 @@
 #include "api/http/http_server.h"
 #include "gateway/deadline.h"
 #include "gateway/query/query_types.h"
-#include "rpc/access_control.h"
+#include "transport/access_control.h"
 
 namespace epochgraph {
 

@@ -1,5 +1,5 @@
 // The operations of a bulk load. Its state is in the catalog and on the storage servers, so any
-// gateway continues what another has begun. See load_types.h and journal/bulk-load.md.
+// gateway continues what another has begun. See load_types.h and journal/design/bulk-load.md.
 // Threads: the main loop's. Each callback is called once, within the timeout.
 #pragma once
 

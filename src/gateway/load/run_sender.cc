@@ -5,7 +5,7 @@
 #include "graph/bulk/bulk_build.h"
 #include "model/loaded_catalog.h"
 #include "model/slicer.h"
-#include "rpc/restore_record.h"
+#include "rpc/metadata/restore_record.h"
 
 namespace epochgraph {
 namespace {

@@ -1,5 +1,5 @@
 // The two feedback loops of the query path.
-// See journal/hedging.md and journal/query-admission.md.
+// See journal/design/hedging.md and journal/design/query-admission.md.
 #pragma once
 
 #include <algorithm>

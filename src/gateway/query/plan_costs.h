@@ -1,5 +1,5 @@
 // Predicts the cost of a statement from the recent executions of the same text.
-// See journal/query-admission.md.
+// See journal/design/query-admission.md.
 #pragma once
 
 #include <absl/container/flat_hash_map.h>

@@ -4,12 +4,12 @@
 
 #include "base/text.h"
 #include "gateway/deadline.h"
-#include "gateway/query/age_cross_check.h"
+#include "gateway/freshness/age_cross_check.h"
 #include "gateway/query/clock_usage.h"
 #include "gateway/view/restore_state.h"
 #include "gateway/view/view_waiters.h"
 #include "query/plan/plan.h"
-#include "rpc/unconfirmed_time.h"
+#include "rpc/metadata/unconfirmed_time.h"
 
 namespace epochgraph {
 namespace {

@@ -7,12 +7,12 @@
 #include <string>
 #include <vector>
 
+#include "gateway/freshness/pause_detector.h"
 #include "gateway/query/overload_margin.h"
 #include "gateway/query/session.h"
 #include "gateway/query/slow_query_log.h"
 #include "gateway/query/statement_runner.h"
 #include "gateway/view/epoch_choice.h"
-#include "gateway/view/pause_detector.h"
 #include "query/plan/plan_compiler.h"
 
 namespace epochgraph {

@@ -1,7 +1,7 @@
 // Chooses the replica for each read. A gateway stays on one replica of each partition, which keeps
 // its messages few and full, until that replica fails a read or is slow. It then avoids the replica
 // until a trial read, whose answer no query waits for, succeeds promptly.
-// Choosing by latency gained nothing; see journal/hedging.md.
+// Choosing by latency gained nothing; see journal/design/hedging.md.
 #pragma once
 
 #include <absl/container/inlined_vector.h>

@@ -5,9 +5,9 @@
 
 #include <map>
 
+#include "gateway/freshness/pause_detector.h"
 #include "gateway/status/cluster_status.h"
 #include "gateway/view/cluster_view.h"
-#include "gateway/view/pause_detector.h"
 
 namespace epochgraph {
 

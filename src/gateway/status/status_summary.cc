@@ -8,7 +8,7 @@
 #include "gateway/deadline.h"
 #include "gateway/view/epoch_choice.h"
 #include "gateway/view/restore_state.h"
-#include "rpc/recovery_record.h"
+#include "rpc/metadata/recovery_record.h"
 #include "rpc/server_descriptor.h"
 #include "rpc/waiting_work.h"
 

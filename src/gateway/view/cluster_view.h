@@ -13,9 +13,9 @@
 #include <string>
 #include <vector>
 
+#include "gateway/freshness/freshness_tracker.h"
 #include "gateway/gateway_settings.h"
 #include "gateway/view/epoch_timeline.h"
-#include "gateway/view/freshness_tracker.h"
 #include "gateway/view/relay_selector.h"
 #include "rpc/relay_messages.h"
 #include "rpc/server_context.h"

@@ -3,14 +3,14 @@
 
 #include <cstdint>
 
+#include "gateway/freshness/freshness_tracker.h"
 #include "gateway/query/query_types.h"
 #include "gateway/view/epoch_timeline.h"
-#include "gateway/view/freshness_tracker.h"
 
 namespace epochgraph {
 
 // The age of an epoch older than the gateway's first probe: 31 years. Epoch timestamps would give
-// a smaller number, but one wrong clock can hold them back (journal/freshness.md).
+// a smaller number, but one wrong clock can hold them back (journal/design/freshness.md).
 inline constexpr std::int64_t kUnknownAgeMs = 1'000'000'000'000;
 
 enum class EpochOutcome : std::uint8_t {

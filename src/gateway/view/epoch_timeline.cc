@@ -4,8 +4,8 @@
 #include <ranges>
 
 #include "base/defect.h"
-#include "rpc/restore_record.h"
-#include "rpc/unconfirmed_time.h"
+#include "rpc/metadata/restore_record.h"
+#include "rpc/metadata/unconfirmed_time.h"
 
 namespace epochgraph {
 namespace {

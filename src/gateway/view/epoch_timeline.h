@@ -25,8 +25,8 @@
 #include <string_view>
 #include <vector>
 
+#include "gateway/freshness/source_watermark.h"
 #include "gateway/query/query_types.h"
-#include "gateway/view/source_watermark.h"
 #include "rpc/gateway_messages.h"
 
 namespace epochgraph {

@@ -8,7 +8,7 @@
 
 #include "gateway/query/query_types.h"
 #include "gateway/view/epoch_timeline.h"
-#include "rpc/restore_record.h"
+#include "rpc/metadata/restore_record.h"
 
 namespace epochgraph {
 

@@ -1,6 +1,6 @@
 // The times of the rows of one list that are not the newest of their neighbor. The number of
 // distinct neighbors from a time on is the number of rows minus the number of these repeats. Only
-// rows whose keys have a time are covered, dead or not. See journal/distinct-neighbors.md.
+// rows whose keys have a time are covered, dead or not. See journal/design/distinct-neighbors.md.
 #pragma once
 
 #include <deque>

@@ -1,7 +1,7 @@
 // Builds partitions from numbered runs of upserts. The result equals that of applying all runs to
 // an empty graph in one epoch, in the order of their numbers. A run is split into a piece for each
 // bucket of each partition, so a build has only a few buckets in memory at a time. The caller moves
-// and stores the pieces. See journal/bulk-builder.md.
+// and stores the pieces. See journal/design/bulk-builder.md.
 // Threads: any. The functions read no clock and do no I/O.
 #pragma once
 

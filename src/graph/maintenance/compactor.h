@@ -1,7 +1,7 @@
 // Compacts the memory of a growing partition between sweeps. A node or a short list that grows
 // moves to a larger size class, and in a bulk load nothing may reuse the space that it leaves. A
 // pass moves nodes and single-block lists out of sparse slabs, which any size class can then use.
-// It reads no rows, so it costs about a tenth of a sweep. See journal/resident-memory.md.
+// It reads no rows, so it costs about a tenth of a sweep. See journal/design/resident-memory.md.
 #pragma once
 
 #include <span>

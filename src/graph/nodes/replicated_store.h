@@ -1,6 +1,6 @@
 // One copy of all replicated properties, for the epochs from its horizon to its applied epoch. The
 // contents are a function of the log alone, so the partitions of a server share one copy, and
-// whichever reaches an epoch first applies it. See journal/replicated-indexes.md.
+// whichever reaches an epoch first applies it. See journal/design/replicated-indexes.md.
 // The deadlines of suppressed nodes are the values of kSuppressionProperty, by their own keys.
 // Threads: any. No other lock is acquired under `latch_`, so callers may hold partition latches.
 #pragma once

@@ -16,7 +16,7 @@
 
 namespace epochgraph {
 
-// Compiling this much text takes about a millisecond at most (journal/deadlines.md).
+// Compiling this much text takes about a millisecond at most (journal/design/deadlines.md).
 inline constexpr std::size_t kMaxInlineCompileBytes = 2048;
 
 // The text that may be compiled on an event loop. It is below kMaxInlineCompileBytes for a large

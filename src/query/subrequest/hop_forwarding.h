@@ -1,6 +1,6 @@
 // Lets a storage server send the rows of a small reply directly to their next partitions. The
 // replies of the resulting tree of sub-requests merge into one, so to the coordinator the first
-// server only seems to have read more partitions. No I/O. See journal/hop-forwarding.md.
+// server only seems to have read more partitions. No I/O. See journal/design/hop-forwarding.md.
 #pragma once
 
 #include <optional>

@@ -5,7 +5,7 @@
 #include "model/record_summary.h"
 #include "model/schema_json.h"
 #include "model/suppression.h"
-#include "rpc/resource_sampler.h"
+#include "resources/resource_sampler.h"
 #include "sequencer/admission/batch_queue.h"
 #include "sequencer/admission/epoch_suppressions.h"
 

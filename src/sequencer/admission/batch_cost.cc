@@ -5,7 +5,7 @@
 
 #include "model/edge_copy.h"
 #include "model/suppression.h"
-#include "rpc/resource_sampler.h"
+#include "resources/resource_sampler.h"
 
 namespace epochgraph {
 namespace {

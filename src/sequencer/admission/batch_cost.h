@@ -2,8 +2,8 @@
 // replica stores a tombstone for a node delete, and an edge has a column for each declared
 // property.
 //
-// Servers report their room in log bytes, at a fixed amplification (rpc/resource_sampler.h). So a
-// cost is the size of an ordinary batch that would take as much.
+// Servers report their room in log bytes, at a fixed amplification (resources/resource_sampler.h).
+// So a cost is the size of an ordinary batch that would take as much.
 #pragma once
 
 #include <cstdint>
@@ -12,7 +12,7 @@
 #include <vector>
 
 #include "model/catalog.h"
-#include "rpc/resource_headroom.h"
+#include "resources/resource_headroom.h"
 
 namespace epochgraph {
 

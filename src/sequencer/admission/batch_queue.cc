@@ -4,7 +4,7 @@
 
 #include "base/defect.h"
 #include "model/record.h"
-#include "rpc/replay_guard.h"
+#include "rpc/metadata/replay_guard.h"
 #include "sequencer/admission/batch_checks.h"
 #include "sequencer/admission/replay_check.h"
 #include "sequencer/admission/write_preconditions.h"

@@ -1,6 +1,6 @@
 // Spreads the backlog of a short interruption of heavy ingestion, such as an election or a
 // producer's failover. Admitted at once, it would saturate the storage servers' cores and delay
-// queries (journal/failover-latency.md).
+// queries (journal/design/failover-latency.md).
 //
 // The limit derives from the rate before the interruption, and ends when that backlog is repaid, so
 // it cannot hold back a producer for long. Offsets are cumulative sizes of log entries.

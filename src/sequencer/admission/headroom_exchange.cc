@@ -32,11 +32,12 @@ HeadroomExchange::HeadroomExchange(const ServerContext& context, const EpochHist
     : context_(context),
       history_(history),
       progress_(progress),
-      sampler_(context, context.data_directory + "/sequencer", [this] {
-        return [this, epoch = history_.get_last_epoch()](const ResourceSample& sample) {
-          publish_sample(sample, epoch);
-        };
-      }) {
+      sampler_(context.loop, context.memory, context.file_system,
+               context.data_directory + "/sequencer", [this] {
+                 return [this, epoch = history_.get_last_epoch()](const ResourceSample& sample) {
+                   publish_sample(sample, epoch);
+                 };
+               }) {
   context_.messenger.register_handler<MemberHeadroom>(
       [this](ServerId member, const MemberHeadroom& headroom) {
         progress_.record_member_headroom(member, headroom.report, context_.loop.get_time());

@@ -3,7 +3,7 @@
 // Ownership: the constructor's arguments outlive the object.
 #pragma once
 
-#include "rpc/resource_sampler.h"
+#include "resources/resource_sampler.h"
 #include "sequencer/feed/progress_table.h"
 
 namespace epochgraph {

@@ -1,7 +1,7 @@
 // For tests: the commands with which a gateway begins and completes a restore.
 #pragma once
 
-#include "rpc/restore_record.h"
+#include "rpc/metadata/restore_record.h"
 #include "sequencer/test_cluster.h"
 
 namespace epochgraph {

@@ -1,4 +1,4 @@
-// Limits how far the log may run ahead of the partitions (journal/epoch-protocol.md).
+// Limits how far the log may run ahead of the partitions (journal/design/epoch-protocol.md).
 //
 // Each partition has a window: what it applies in the target lag, at its measured rate. Every
 // progress report moves the window, so admission follows the slowest partition smoothly. A stalled
@@ -15,7 +15,7 @@
 
 #include "base/ids.h"
 #include "base/time.h"
-#include "rpc/resource_headroom.h"
+#include "resources/resource_headroom.h"
 #include "sequencer/admission/batch_cost.h"
 #include "sequencer/feed/progress_table.h"
 #include "sequencer/settings.h"

@@ -3,9 +3,9 @@
 #include <algorithm>
 
 #include "base/text.h"
-#include "rpc/recovery_record.h"
-#include "rpc/replay_guard.h"
-#include "rpc/source_streams.h"
+#include "rpc/metadata/recovery_record.h"
+#include "rpc/metadata/replay_guard.h"
+#include "rpc/metadata/source_streams.h"
 
 namespace epochgraph {
 namespace {

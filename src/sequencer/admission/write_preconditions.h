@@ -15,7 +15,7 @@
 #include <string>
 #include <string_view>
 
-#include "rpc/restore_record.h"
+#include "rpc/metadata/restore_record.h"
 #include "sequencer/admission/batch_queue.h"
 
 namespace epochgraph {

@@ -1,7 +1,7 @@
 // The fake gateway checks nothing, like a real one whose view is empty or old.
 #include <gmock/gmock.h>
 
-#include "rpc/source_streams.h"
+#include "rpc/metadata/source_streams.h"
 #include "sequencer/admission/test_restore.h"
 #include "sequencer/admission/write_preconditions.h"
 

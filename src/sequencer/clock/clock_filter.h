@@ -1,6 +1,6 @@
 // One sequencer's time: its monotonic clock plus an offset, which follows the wall clock only after
-// a step has persisted (journal/clock-steps.md). Epoch time cannot decrease and expires edges, so a
-// wrong step forward could never be undone. A large one therefore needs the operator.
+// a step has persisted (journal/design/clock-steps.md). Epoch time cannot decrease and expires
+// edges, so a wrong step forward could never be undone. A large one therefore needs the operator.
 #pragma once
 
 #include <cstdint>

@@ -4,7 +4,7 @@
 #include <span>
 
 #include "format/sequencer_files.h"
-#include "rpc/unconfirmed_time.h"
+#include "rpc/metadata/unconfirmed_time.h"
 #include "sequencer/clock/clock_filter.h"
 #include "sequencer/clock/epoch_clock.h"
 #include "sequencer/membership/peer_exchange.h"

@@ -1,6 +1,6 @@
 #include "sequencer/clock/time_state.h"
 
-#include "rpc/unconfirmed_time.h"
+#include "rpc/metadata/unconfirmed_time.h"
 
 namespace epochgraph {
 namespace {

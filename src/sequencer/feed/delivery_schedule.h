@@ -1,5 +1,6 @@
 // Staggers the delivery of an epoch to storage servers that share a host. If they all applied and
-// synced it at once, reads would queue for a core behind that burst. See journal/cpu-scheduling.md.
+// synced it at once, reads would queue for a core behind that burst. See
+// journal/design/cpu-scheduling.md.
 //
 // The delay depends on the partition, so that its replicas advance together: a read at the closed
 // epoch then rarely finds its replica behind.

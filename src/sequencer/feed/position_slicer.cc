@@ -2,8 +2,8 @@
 
 #include "base/codec.h"
 #include "format/position_slice.h"
-#include "rpc/recovery_record.h"
-#include "rpc/source_streams.h"
+#include "rpc/metadata/recovery_record.h"
+#include "rpc/metadata/source_streams.h"
 
 namespace epochgraph {
 namespace {

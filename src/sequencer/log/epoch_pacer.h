@@ -1,4 +1,4 @@
-// Decides when the leader seals the next epoch (journal/epoch-protocol.md).
+// Decides when the leader seals the next epoch (journal/design/epoch-protocol.md).
 //
 // Every epoch costs each storage server a message and a sync, so the interval grows with the number
 // of servers and replicas, and with the measured time from sealing to closing when disks or cores

@@ -1,7 +1,7 @@
 // Closing, time, freshness, trimming and the leader's own catalog changes.
 #include <gmock/gmock.h>
 
-#include "rpc/source_streams.h"
+#include "rpc/metadata/source_streams.h"
 #include "sequencer/log/epoch_history.h"
 #include "sequencer/test_cluster.h"
 

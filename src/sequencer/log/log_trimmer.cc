@@ -4,8 +4,8 @@
 #include <ranges>
 #include <utility>
 
-#include "rpc/resource_sampler.h"
-#include "rpc/source_streams.h"
+#include "resources/resource_sampler.h"
+#include "rpc/metadata/source_streams.h"
 
 namespace epochgraph {
 namespace {

@@ -8,8 +8,8 @@
 
 #include "io/event_loop.h"
 #include "raft/member.h"
-#include "rpc/log_binding.h"
 #include "sequencer/log/replicated_state.h"
+#include "transport/log_binding.h"
 
 namespace epochgraph {
 

@@ -4,7 +4,7 @@
 
 #include <algorithm>
 
-#include "rpc/drained_votes.h"
+#include "rpc/metadata/drained_votes.h"
 
 namespace epochgraph {
 

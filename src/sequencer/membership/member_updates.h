@@ -8,7 +8,7 @@
 
 namespace epochgraph {
 
-// Sets and removes the keys of rpc/drained_votes.h. `voters` is committed.
+// Sets and removes the keys of rpc/metadata/drained_votes.h. `voters` is committed.
 std::vector<MetadataUpdate> plan_drained_votes(const Catalog& catalog,
                                                const std::vector<ServerId>& voters,
                                                const PendingMetadata& metadata);

@@ -1,5 +1,5 @@
 // Selects the nodes whose split gains more than it costs. A split sends every read of the node's
-// edges to all partitions. See journal/hub-splitting.md.
+// edges to all partitions. See journal/design/hub-splitting.md.
 #pragma once
 
 #include <map>

@@ -6,7 +6,7 @@
 #include "base/codec.h"
 #include "format/convert_fields.h"
 #include "format/storage_files.h"
-#include "rpc/resource_sampler.h"
+#include "resources/resource_sampler.h"
 
 namespace epochgraph::storage {
 namespace {

@@ -3,8 +3,8 @@
 #include <algorithm>
 #include <deque>
 
-#include "api/kafka/source_backup.h"
 #include "io/file_descriptor.h"
+#include "kafka/state/source_backup.h"
 #include "model/record_validation.h"
 #include "model/schema_json.h"
 #include "tools/parallel_tasks.h"

@@ -6,15 +6,15 @@
 
 #include <algorithm>
 
-#include "api/kafka/source_backup.h"
-#include "api/kafka/source_records.h"
 #include "base/codec.h"
 #include "base/json_writer.h"
 #include "format/stored_stream_state.h"
+#include "kafka/state/source_backup.h"
+#include "kafka/state/source_records.h"
 #include "model/record.h"
 #include "model/schema_change.h"
 #include "model/schema_json.h"
-#include "rpc/recovery_record.h"
+#include "rpc/metadata/recovery_record.h"
 #include "tools/backup/backup_directory.h"
 #include "tools/backup/backup_shards.h"
 #include "tools/recovery/recovery_notes.h"

@@ -10,7 +10,7 @@
 #include <string>
 #include <vector>
 
-#include "api/http/restore_messages.h"
+#include "api/http/routes/restore_messages.h"
 #include "io/posix_file_system.h"
 #include "model/export_format.h"
 #include "rpc/gateway_messages.h"

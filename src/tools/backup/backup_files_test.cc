@@ -4,7 +4,7 @@
 #include <gtest/gtest.h>
 
 #include "format/stored_stream_state.h"
-#include "rpc/recovery_record.h"
+#include "rpc/metadata/recovery_record.h"
 #include "rpc/stream_state_messages.h"
 #include "tools/backup/backup_shards.h"
 

@@ -2,9 +2,9 @@
 
 #include <sodium.h>
 
-#include "api/kafka/source_backup.h"
 #include "base/codec.h"
 #include "base/json_writer.h"
+#include "kafka/state/source_backup.h"
 #include "model/schema_json.h"
 #include "rpc/stream_state_messages.h"
 #include "tools/json_document.h"

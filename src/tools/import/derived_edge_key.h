@@ -1,5 +1,5 @@
 // Derives an edge's id from the values of its row (--id-from). Stored graphs depend on this
-// function, so it must never change (journal/edge-ids-from-rows.md).
+// function, so it must never change (journal/design/edge-ids-from-rows.md).
 #pragma once
 
 #include <array>

@@ -12,7 +12,7 @@
 #include <string>
 #include <vector>
 
-#include "tools/import/csv_event_mapping.h"
+#include "tools/csv/csv_event_mapping.h"
 
 namespace epochgraph {
 

@@ -5,7 +5,7 @@
 #include <map>
 
 #include "base/text.h"
-#include "rpc/recovery_record.h"
+#include "rpc/metadata/recovery_record.h"
 
 namespace epochgraph {
 

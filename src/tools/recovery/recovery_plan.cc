@@ -5,7 +5,7 @@
 #include <filesystem>
 #include <limits>
 
-#include "rpc/restore_record.h"
+#include "rpc/metadata/restore_record.h"
 #include "tools/recovery/stored_log.h"
 
 namespace epochgraph {

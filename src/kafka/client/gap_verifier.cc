@@ -1,0 +1,136 @@
+#include "kafka/client/gap_verifier.h"
+
+namespace epochgraph {
+namespace {
+
+constexpr Duration kCleanupPolicyLifetime = 5s;
+constexpr Duration kPollTimeout = 100ms;
+constexpr Duration kRecordTimeout = 60s;
+// To a gap within this many offsets, reading on is faster than starting a new fetch.
+constexpr std::int64_t kMaxReadAheadCount = 100'000;
+// Unless the topic is compacted, the rest of a larger aborted transaction is not fetched twice.
+constexpr std::size_t kMaxScannedBytes = std::size_t{8} << 20;
+
+}  // namespace
+
+GapVerifier::GapVerifier(SourceDefinition definition, absl::AnyInvocable<bool()> is_stopped)
+    : definition_(std::move(definition)), is_stopped_(std::move(is_stopped)) {
+  definition_.properties["queued.min.messages"] = "1000";
+  definition_.properties["consume.callback.max.messages"] = "1";
+}
+
+Status GapVerifier::connect_client() {
+  client_.reset();
+  next_offsets_.clear();
+  auto client = KafkaClient::create_client(definition_, IsolationLevel::kReadUncommitted);
+  RETURN_IF_ERROR(client);
+  client_ = *std::move(client);
+  client_->trust_in_sync_sets();
+  client_->skip_leaderless_partitions();  // A scan of such a partition times out.
+  RETURN_IF_ERROR(client_->confirm_leaders());
+  return {};
+}
+
+Status GapVerifier::start_scans(const std::map<std::size_t, std::int64_t>& first_offsets) {
+  RETURN_IF_ERROR(connect_client());
+  for (const auto& [partition, offset] : first_offsets)
+    RETURN_IF_ERROR(client_->restart_record_scan(partition, offset));
+  next_offsets_ = first_offsets;
+  return {};
+}
+
+Result<GapVerifier::GapScan> GapVerifier::restart_scan(std::int64_t first_offset,
+                                                       const TopicEntry& next_entry) {
+  RETURN_IF_ERROR(client_->restart_record_scan(next_entry.partition, first_offset));
+  next_offsets_[next_entry.partition] = first_offset;
+  return scan_gap(first_offset, next_entry);
+}
+
+Status GapVerifier::verify_gap(std::int64_t first_offset, const TopicEntry& next_entry) {
+  if (!client_) RETURN_IF_ERROR(connect_client());
+  client_->poll_events();
+  RETURN_IF_ERROR(update_cleanup_policy());
+  const std::size_t partition = next_entry.partition;
+  if (const auto next_offset = next_offsets_.find(partition);
+      next_offset != next_offsets_.end() && next_offset->second <= first_offset &&
+      first_offset - next_offset->second <= kMaxReadAheadCount) {
+    // A prefetched message may be a committed one that was compacted before the session's fetch.
+    const Result<GapScan> scan = scan_gap(first_offset, next_entry);
+    if (scan && !scan->missing_offset && !(scan->has_messages && may_be_compacted())) return {};
+  }
+  const bool was_scanned = next_offsets_.contains(partition);
+  Result<GapScan> scan = restart_scan(first_offset, next_entry);
+  // A marker shows only as a change of librdkafka's position, which an earlier scan may have left
+  // just behind that marker. So only a partition's first scan proves that a record is missing.
+  if (scan && scan->missing_offset && was_scanned) {
+    RETURN_IF_ERROR(connect_client());
+    scan = restart_scan(first_offset, next_entry);
+  }
+  RETURN_IF_ERROR(scan);
+  if (!scan->missing_offset) return {};
+  return make_error(
+      kHaltCode,
+      "offset {} of partition {} has no record, so compaction has removed its events or the log "
+      "is corrupt{}. If each message fully replaces the earlier ones of its key, list the "
+      "properties of the upserts in \"allow_compaction\"",
+      *scan->missing_offset, partition,
+      cleanup_policy_.value_or("").empty() ? ""
+                                           : "; the topic's cleanup.policy is " + *cleanup_policy_);
+}
+
+Result<GapVerifier::GapScan> GapVerifier::scan_gap(std::int64_t first_offset,
+                                                   const TopicEntry& next_entry) {
+  const bool ends_at_message = next_entry.kind == TopicEntry::Kind::kMessage;
+  const std::int64_t end_offset = next_entry.next_offset - (ends_at_message ? 1 : 0);
+  std::int64_t& next_offset = next_offsets_[next_entry.partition];
+  GapScan scan;
+  std::size_t byte_count = 0;
+  // A batch's checksum does not cover its offset. If that was corrupted on the network, the gap has
+  // committed messages, and another message follows it.
+  while (next_offset < end_offset + (scan.has_messages && ends_at_message ? 1 : 0)) {
+    const Result<LogRecord> record = wait_for_record(next_entry.partition);
+    RETURN_IF_ERROR(record);
+    const std::int64_t expected_offset = std::max(next_offset, first_offset);
+    if (record->offset > expected_offset) return GapScan{expected_offset};
+    if (record->kind == LogRecord::Kind::kEndOfPartition) continue;
+    next_offset = record->offset + 1;
+    if (record->offset == end_offset && record->fingerprint != next_entry.anchor.fingerprint) {
+      return make_error(ErrorCode::kUnavailable,
+                        "two reads of offset {} of partition {} returned different records",
+                        end_offset, next_entry.partition);
+    }
+    if (record->offset < first_offset || record->kind != LogRecord::Kind::kMessage) continue;
+    scan.has_messages = true;
+    byte_count += record->value_size;
+    if (byte_count > kMaxScannedBytes && !may_be_compacted()) break;
+  }
+  return scan;
+}
+
+Result<LogRecord> GapVerifier::wait_for_record(std::size_t partition) {
+  const auto deadline = std::chrono::steady_clock::now() + kRecordTimeout;
+  while (!is_stopped_() && std::chrono::steady_clock::now() < deadline) {
+    const Result<std::optional<LogRecord>> record = client_->poll_record(partition, kPollTimeout);
+    RETURN_IF_ERROR(record);
+    if (*record) return **record;
+  }
+  return make_error(ErrorCode::kUnavailable,
+                    "cannot read the transaction markers of partition {}: timed out", partition);
+}
+
+Status GapVerifier::update_cleanup_policy() {
+  const auto now = std::chrono::steady_clock::now();
+  if (now < cleanup_policy_expiry_) return {};
+  Result<TopicSettings> settings = client_->fetch_topic_settings();
+  if (!settings && settings.get_error().code != ErrorCode::kForbidden) return settings.get_error();
+  cleanup_policy_ = settings ? std::optional((*settings)["cleanup.policy"]) : std::nullopt;
+  cleanup_policy_expiry_ = now + kCleanupPolicyLifetime;
+  client_->refresh_leaders();
+  return {};
+}
+
+bool GapVerifier::may_be_compacted() const {
+  return !cleanup_policy_ || cleanup_policy_->find("compact") != std::string::npos;
+}
+
+}  // namespace epochgraph

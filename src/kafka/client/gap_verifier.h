@@ -1,0 +1,49 @@
+// Finds out whether offsets at which a read_committed consumer got no message still hold a record.
+// librdkafka hides transaction markers and aborted messages, so their offsets look like those that
+// compaction has removed. This class reads them again, with read_uncommitted.
+// Threads: the reader's. After any error but kHaltCode, destroy it.
+#pragma once
+
+#include <absl/functional/any_invocable.h>
+
+#include <map>
+
+#include "kafka/client/topic_entry.h"
+
+namespace epochgraph {
+
+class GapVerifier {
+ public:
+  // `definition` has the prefetch limits of one partition.
+  GapVerifier(SourceDefinition definition, absl::AnyInvocable<bool()> is_stopped);
+
+  bool is_connected() const { return client_ != nullptr; }
+  // Starts the scans of these partitions together. Each later start waits for the running fetch.
+  Status start_scans(const std::map<std::size_t, std::int64_t>& first_offsets);
+  // Succeeds if each offset from `first_offset` up to that of `next_entry` holds a transaction
+  // marker or an aborted message. Fails with kHaltCode if one holds nothing. Blocks.
+  Status verify_gap(std::int64_t first_offset, const TopicEntry& next_entry);
+
+ private:
+  struct GapScan {
+    std::optional<std::int64_t> missing_offset;
+    bool has_messages = false;
+  };
+
+  Status connect_client();
+  Result<GapScan> restart_scan(std::int64_t first_offset, const TopicEntry& next_entry);
+  // Continues the partition's current read, which has not passed `first_offset`.
+  Result<GapScan> scan_gap(std::int64_t first_offset, const TopicEntry& next_entry);
+  Result<LogRecord> wait_for_record(std::size_t partition);
+  Status update_cleanup_policy();
+  bool may_be_compacted() const;
+
+  SourceDefinition definition_;
+  absl::AnyInvocable<bool()> is_stopped_;
+  std::unique_ptr<KafkaClient> client_;               // Created at the first gap.
+  std::map<std::size_t, std::int64_t> next_offsets_;  // Of the partitions that are being read.
+  std::optional<std::string> cleanup_policy_;         // Absent without the permission to read it.
+  std::chrono::steady_clock::time_point cleanup_policy_expiry_;
+};
+
+}  // namespace epochgraph

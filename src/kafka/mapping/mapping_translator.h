@@ -1,0 +1,22 @@
+// Translates one expression of a legacy mapping; see mapping_migration.h.
+#pragma once
+
+#include <optional>
+
+#include "kafka/mapping/mapping_exemptions.h"
+
+namespace epochgraph {
+
+enum class ExpressionRole : std::uint8_t { kCondition, kId, kProperty };
+
+struct TranslatedExpression {
+  ExpressionSyntax value;
+  // Of a property: false if the message leaves it unchanged.
+  std::optional<ExpressionSyntax> condition;
+};
+
+TranslatedExpression translate_legacy_expression(const ExpressionSyntax& expression,
+                                                 ExpressionRole role,
+                                                 const FieldUses& condition_uses);
+
+}  // namespace epochgraph

@@ -1,0 +1,284 @@
+#include "kafka/mapping/message_mapper.h"
+
+#include "cypher/value/value_json.h"
+#include "kafka/mapping/mapping_migration.h"
+#include "kafka/mapping/message_evaluator.h"
+#include "model/json_fields.h"
+
+namespace epochgraph {
+
+struct MappedExpression {
+  std::string description;  // Its path in the mapping, and its text.
+  MappingExpression compiled;
+};
+
+// An id or a property.
+struct MappedField {
+  MappedExpression value;
+  std::optional<MappedExpression> condition;  // Of a partial update.
+  std::string property_key;                   // For a property, its name as JSON and a colon.
+  std::string preceding_json;                 // The event's text since the previous expression.
+  Value placeholder;              // A value of its type, with which the entry is validated.
+  bool checks_time_unit = false;  // Of an integer.
+};
+
+struct MappingEntry {
+  std::string path;
+  std::optional<MappedExpression> condition;
+  std::vector<MappedField> fields;
+  std::string trailing_json;
+};
+
+namespace {
+
+using simdjson::dom::element;
+constexpr ErrorCode kInvalid = ErrorCode::kInvalidRequest;
+constexpr std::size_t kMaxMappingBytes = 128 << 10;
+constexpr std::size_t kMaxEntryCount = 256;
+constexpr std::size_t kMaxEventBytes = std::size_t{16} << 20;  // Of one message, as JSON.
+
+template <typename Function>
+auto prefix_errors(std::string_view prefix, const Function& function) {
+  try {
+    return function();
+  } catch (const ErrorException& exception) {
+    throw_error(kInvalid, "{}: {}", prefix, exception.what());
+  }
+}
+
+// Returns "" unless `json` is an object whose field `name` is a string.
+std::string_view get_text_field(element json, std::string_view name) {
+  std::string_view text;
+  return json[name].get(text) == simdjson::SUCCESS ? text : "";
+}
+
+// Writes the event to `json`, with `compute_value(field)` for each expression, and validates it.
+// Omits a property without a value.
+template <typename Function>
+EventBatch build_event(const MappingEntry& entry, const Schema& schema, std::size_t max_bytes,
+                       std::string& json, const Function& compute_value) {
+  json.clear();
+  for (const MappedField& field : entry.fields) {
+    json += field.preceding_json;
+    const std::optional<Value> value = compute_value(field);
+    if (!value) continue;
+    if (!field.property_key.empty() && json.back() != '{') json += ',';
+    JsonWriter writer(json += field.property_key);
+    write_value_json(writer, *value, schema);
+    if (json.size() > max_bytes) break;
+  }
+  json += entry.trailing_json;
+  return prefix_errors(entry.path, [&] {
+    if (json.size() > max_bytes)
+      throw_error(kInvalid, "the events of the message exceed {} bytes", kMaxEventBytes);
+    return get_or_throw(parse_event_message(json, schema));
+  });
+}
+
+// Knows only where an event has ids and properties. It copies the rest for the event parser.
+class EntryCompiler {
+ public:
+  EntryCompiler(MessageEvaluator& evaluator, const Schema& schema, bool is_legacy)
+      : evaluator_(evaluator), schema_(schema), is_legacy_(is_legacy) {}
+
+  MappingEntry compile_entry(element json, std::size_t index) && {
+    entry_.path = fmt::format("mapping[{}]", index);
+    visit_object(json, entry_.path, [&](std::string_view name, element value, const auto& path) {
+      if (value.is_null()) return;
+      if (name != "when") return compile_event_field(json, name, value, path);
+      if (entry_.condition) throw_error(kInvalid, "{} repeats the field \"when\"", entry_.path);
+      entry_.condition = compile_expression(value, path, ValueType::kBool, !is_legacy_);
+    });
+    entry_.trailing_json = text_;
+    build_event(entry_, schema_, kMaxEventBytes, text_,
+                [](const MappedField& field) { return field.placeholder; });
+    return std::move(entry_);
+  }
+
+ private:
+  template <typename Function>
+  void visit_object(element json, const std::string& path, const Function& visit_field) {
+    simdjson::dom::object object;
+    if (json.get(object) != simdjson::SUCCESS)
+      throw_error(kInvalid, "{} must be a JSON object", path);
+    writer_.begin_object();
+    for (const auto [name, value] : object)
+      visit_field(name, value, fmt::format("{}.{}", path, truncate_text(name, kMaxNameBytes)));
+    writer_.end_object();
+  }
+
+  void compile_event_field(element event, std::string_view name, element value,
+                           const std::string& path) {
+    writer_.write_key(name);
+    if (name == "id") {
+      add_id(event, value, path);
+    } else if (name == "props") {
+      visit_object(value, path, [&](std::string_view key, element text, const auto& key_path) {
+        add_property(event, key, text, key_path);
+      });
+    } else if (name == "from" || name == "to") {
+      visit_object(value, path, [&](std::string_view key, element text, const auto& key_path) {
+        writer_.write_key(key);
+        if (key == "id") return add_id(value, text, key_path);
+        writer_.write_raw(simdjson::minify(text));
+      });
+    } else {
+      writer_.write_raw(simdjson::minify(value));
+    }
+  }
+
+  // A JSON number, boolean or null is also the text of that literal.
+  MappedExpression compile_expression(element json, const std::string& path, TypeSet expected_types,
+                                      bool checks_time_units) {
+    if (json.is_object() || json.is_array())
+      throw_error(kInvalid, "{} must be an expression in a string", path);
+    const std::string text =
+        json.is_string() ? std::string(json.get_string().value_unsafe()) : simdjson::minify(json);
+    const std::string description = fmt::format("{} ({})", path, quote_text(text));
+    return {description, prefix_errors(description, [&] {
+              return evaluator_.compile_text(text, expected_types, checks_time_units);
+            })};
+  }
+
+  void add_property(element event, std::string_view name, element json, std::string path) {
+    // The event parser reports a name that is not in the schema.
+    const PropertyDefinition* definition = nullptr;
+    bool is_ttl_property = false;
+    if (const auto label = schema_.find_label(get_text_field(event, "label"))) {
+      const auto& properties = schema_.get_label(*label).properties;
+      if (const auto id = find_property(properties, name)) definition = &properties[id->value];
+    } else if (const auto type_id = schema_.find_edge_type(get_text_field(event, "type"))) {
+      const EdgeTypeDefinition& type = schema_.get_edge_type(*type_id);
+      if (const auto id = find_property(type.properties, name)) {
+        definition = &type.properties[id->value];
+        is_ttl_property = type.ttl && type.ttl->property == *id;
+      }
+    }
+    // A legacy mapping may correctly store a date in early 1970, but not an edge that has expired.
+    const bool checks_time_units = !is_legacy_ || is_ttl_property;
+    MappedField field{.preceding_json = std::exchange(text_, {})};
+    JsonWriter(field.property_key).write_key(name);
+    if (definition != nullptr) field.placeholder = Value::from_scalar({definition->type, 0, ""});
+    field.checks_time_unit = checks_time_units && field.placeholder.is_datetime();
+    if (json.is_object()) {
+      static constexpr JsonFields<2>::Names kNames = {"when", "value"};
+      const JsonFields<2> fields(json, kNames, path, kInvalid);
+      field.condition = compile_expression(fields.get_field(0), path + ".when", ValueType::kBool,
+                                           checks_time_units);
+      json = fields.get_field(1);
+      path += ".value";
+    }
+    field.value = compile_expression(json, path, kPrintableType, checks_time_units);
+    if (field.value.compiled.is_optional_read) {
+      throw_error(kInvalid,
+                  "{}: an absent field would remove the stored value. To keep it, write "
+                  "{{\"when\": \"has(PATH)\", \"value\": \"PATH\"}}; to remove it, write "
+                  "coalesce(optional(PATH), null)",
+                  field.value.description);
+    }
+    entry_.fields.push_back(std::move(field));
+  }
+
+  void add_id(element owner, element json, const std::string& path) {
+    ScalarType type = ScalarType::kInt;
+    if (const auto label = schema_.find_label(get_text_field(owner, "label"))) {
+      type = schema_.get_label(*label).id_type;
+    } else if (const auto edge_type = schema_.find_edge_type(get_text_field(owner, "type"))) {
+      type = schema_.get_edge_type(*edge_type).id_type;
+    }
+    const Value placeholder =
+        type == ScalarType::kString ? Value::make_string("0") : Value::make_int(0);
+    writer_.write_raw("");
+    entry_.fields.push_back(
+        {.value = compile_expression(json, path, placeholder.get_type(), !is_legacy_),
+         .preceding_json = std::exchange(text_, {}),
+         .placeholder = placeholder});
+  }
+
+  MessageEvaluator& evaluator_;
+  const Schema& schema_;
+  bool is_legacy_;
+  MappingEntry entry_;
+  std::string text_;
+  JsonWriter writer_{text_};
+};
+
+}  // namespace
+
+MessageMapper::MessageMapper(CatalogPtr catalog, const MappingOptions& options)
+    : evaluator_(std::make_unique<MessageEvaluator>(std::move(catalog), options)) {}
+
+MessageMapper::~MessageMapper() = default;
+
+Result<std::unique_ptr<MessageMapper>> MessageMapper::compile_mapping(
+    std::string_view mapping_json, const CatalogPtr& catalog, const MappingOptions& options) {
+  if (mapping_json.size() > kMaxMappingBytes) {
+    return make_error(kInvalid, "\"mapping\" has {} bytes; the limit is {}", mapping_json.size(),
+                      kMaxMappingBytes);
+  }
+  return catch_error([&] {
+    simdjson::dom::parser parser;
+    simdjson::dom::array entries;
+    const std::string json =
+        options.is_legacy ? get_or_throw(migrate_mapping(mapping_json)) : std::string(mapping_json);
+    if (parse_json(parser, json, kInvalid).get(entries) != simdjson::SUCCESS ||
+        entries.size() == 0 || entries.size() > kMaxEntryCount) {
+      throw_error(kInvalid, "\"mapping\" must be an array of 1 to {} entries", kMaxEntryCount);
+    }
+    auto mapper = std::make_unique<MessageMapper>(catalog, options);
+    for (const element entry : entries) {
+      mapper->entries_.push_back(
+          EntryCompiler(*mapper->evaluator_, catalog->schema, options.is_legacy)
+              .compile_entry(entry, mapper->entries_.size()));
+    }
+    return mapper;
+  });
+}
+
+bool MessageMapper::test_condition(const std::optional<MappedExpression>& condition) {
+  return !condition || prefix_errors(condition->description, [&] {
+    return convert_to_truth(evaluator_->evaluate_expression(condition->compiled)) == true;
+  });
+}
+
+std::optional<Value> MessageMapper::evaluate_field(const MappedField& field) {
+  if (!test_condition(field.condition)) return std::nullopt;
+  return prefix_errors(field.value.description, [&] {
+    Value value = evaluator_->evaluate_expression(field.value.compiled);
+    if (value.is_null() && field.property_key.empty()) throw_error(kInvalid, "the id is null");
+    if (field.checks_time_unit && value.is_int()) check_time_unit(value.get_int());
+    return value;
+  });
+}
+
+Result<EventBatch> MessageMapper::map_message(const SourceMessage& message, const Schema& schema,
+                                              JsonWriter* event_writer) {
+  const auto compute_value = [&](const MappedField& field) { return evaluate_field(field); };
+  return catch_error([&] {
+    evaluator_->load_message(message);
+    EventBatch batch;
+    std::size_t remaining_bytes = kMaxEventBytes;
+    matched_entries_.clear();
+    for (const MappingEntry& entry : entries_) {
+      if (!test_condition(entry.condition)) continue;
+      matched_entries_.push_back(&entry - entries_.data());
+      batch.records +=
+          build_event(entry, schema, remaining_bytes, event_json_, compute_value).records;
+      ++batch.event_count;
+      remaining_bytes -= event_json_.size();
+      if (event_writer != nullptr) event_writer->write_raw(event_json_);
+    }
+    return batch;
+  });
+}
+
+std::size_t count_mapping_entries(std::string_view mapping_json) {
+  simdjson::dom::parser parser;
+  simdjson::dom::array entries;
+  if (mapping_json.empty() ||
+      parser.parse(mapping_json.data(), mapping_json.size()).get(entries) != simdjson::SUCCESS)
+    return 0;
+  return entries.size();
+}
+
+}  // namespace epochgraph

@@ -1,0 +1,292 @@
+#include "kafka/source_consumer.h"
+
+#include <spdlog/spdlog.h>
+
+#include "gateway/ingest/leader_submitter.h"
+#include "kafka/reader/topic_reader.h"
+#include "kafka/state/source_secrets.h"
+
+namespace epochgraph {
+namespace {
+
+constexpr Duration kHeartbeatInterval = 100ms;
+constexpr Duration kSubmitTimeout = 5s;
+constexpr Duration kResubmitDelay = 200ms;
+constexpr Duration kBatchLimitLifetime = 10min;
+constexpr std::size_t kBatchLimitDivisor = 4;
+constexpr std::size_t kMaxUnreachedSamples = 256;
+
+bool has_error_field(const Error& error, std::string_view name) {
+  return std::ranges::any_of(error.fields, [&](const auto& field) { return field.name == name; });
+}
+
+}  // namespace
+
+SourceConsumer::SourceConsumer(const SourceContext& context, SourceState source,
+                               std::shared_ptr<SourceCounters> counters)
+    : context_(context),
+      source_(std::move(source)),
+      lease_condition_(make_lease_condition(context.get_timeline(), source_.name)),
+      counters_(std::move(counters)),
+      end_offsets_(source_.progress.end_offsets),
+      skip_recorder_(context.get_timeline().get_metadata(), source_.name) {
+  source_.progress.handover_token.reset();
+}
+
+SourceConsumer::~SourceConsumer() {
+  if (channel_) channel_->request_stop();
+}
+
+void SourceConsumer::start_threads(ThreadGroup& threads, const Status& admission) {
+  auto post_event = [&loop = context_.loop, self = weak_from_this()](ReaderEvent event) {
+    loop.post_task([self, event = std::move(event)]() mutable {
+      const std::shared_ptr<SourceConsumer> consumer = self.lock();
+      if (consumer)
+        std::visit([&](auto& value) { consumer->handle_event(std::move(value)); }, event);
+    });
+  };
+  channel_ =
+      std::make_shared<ReaderChannel>(context_.settings.max_source_pending_bytes, post_event);
+  // The previous consumer's error stands until this one has reached the brokers.
+  if (source_.progress.has_client_error) monitor_error_ = source_.progress.error;
+  SourceState source = source_;
+  const Status decryption = decrypt_secrets(context_.keyring, source.definition);
+  const auto cursors = read_cursors(context_.get_timeline(), source.name);
+  if (!decryption) monitor_error_ = decryption.get_error().message;
+  if (!admission) monitor_error_ = admission.get_error().message;
+  if (!cursors) next_halt_cause_ = cursors.get_error().message;
+  run_tick();
+  if (!decryption || !admission || !cursors) return;
+  threads.start_thread([source, cursors = *cursors, channel = channel_] {
+    run_topic_reader(source, cursors, *channel);
+  });
+  threads.start_thread([definition = source.definition, channel = channel_] {
+    run_end_offset_monitor(definition, *channel);
+  });
+}
+
+void SourceConsumer::run_tick() {
+  const EpochTimeline& timeline = context_.get_timeline();
+  channel_->publish_view(timeline.get_newest_catalog(), timeline.get_newest_epoch());
+  if (context_.loop.get_time() > counters_->batch_limit_expiry)
+    counters_->max_batch_bytes = SIZE_MAX;
+  channel_->set_max_batch_bytes(counters_->max_batch_bytes);
+  submit_batches();
+  if (!is_heartbeat_pending_ && context_.loop.get_time() - heartbeat_time_ >= kHeartbeatInterval) {
+    if (are_positions_verified_ && !is_halted()) advance_watermark();
+    send_heartbeat();
+  }
+}
+
+void SourceConsumer::request_handover() {
+  if (source_.is_handover_requested()) return;
+  source_.progress.handover_token = source_.lease.token;
+  heartbeat_time_ -= kHeartbeatInterval;
+}
+
+void SourceConsumer::handle_event(PartitionBatch batch) {
+  unsaved_anchors_.erase(batch.partition);
+  std::vector<MetadataUpdate> skip_updates = skip_recorder_.record_messages(
+      batch.partition, batch.skipped_messages,
+      std::cmp_less(context_.get_timeline().get_metadata().get_byte_count(),
+                    context_.settings.max_quarantine_bytes));
+  const std::uint64_t id = next_batch_id_++;
+  submit_batch(id, batches_[id] = {std::move(batch), std::move(skip_updates)});
+}
+
+Status SourceConsumer::check_sample(const EndOffsetSample& sample) const {
+  RETURN_IF_ERROR(
+      compare_identities(source_.definition.topic, source_.binding.identity, sample.identity));
+  if (sample.end_offsets.size() < end_offsets_.size()) {
+    return make_error(ErrorCode::kUnavailable,
+                      "the brokers report {} partitions, but the topic had {}",
+                      sample.end_offsets.size(), end_offsets_.size());
+  }
+  const EpochTimeline& timeline = context_.get_timeline();
+  // These positions were saved before the sample was requested.
+  const PartitionOffsets positions =
+      read_positions(timeline, source_.name, std::max(sample.watermark, timeline.get_horizon()));
+  for (std::size_t index = 0; index < std::max(positions.size(), sample.end_offsets.size());
+       ++index) {
+    if (get_offset(sample.end_offsets, index) >= get_offset(positions, index)) continue;
+    return make_error(
+        ErrorCode::kUnavailable,
+        "the brokers report the end offset {} for partition {}, below its saved offset {}",
+        get_offset(sample.end_offsets, index), index, get_offset(positions, index));
+  }
+  return {};
+}
+
+void SourceConsumer::handle_event(MonitorReport report) {
+  const Status status = report.sample ? check_sample(*report.sample) : report.sample.get_error();
+  monitor_error_ = status ? "" : status.get_error().message;
+  if (!status) return;
+  end_offsets_ = report.sample->end_offsets;
+  // Without every second sample, a lagging source's watermark advances in larger steps.
+  if (unreached_samples_.size() >= kMaxUnreachedSamples) {
+    std::erase_if(unreached_samples_,
+                  [index = 0](const auto&) mutable { return index++ % 2 == 1; });
+  }
+  unreached_samples_.push_back(*std::move(report.sample));
+}
+
+void SourceConsumer::handle_event(ReaderReport report) {
+  are_positions_verified_ = report.error.empty();
+  reader_error_ = std::move(report.error);
+}
+
+void SourceConsumer::handle_event(CatalogRequest request) {
+  context_.gateway.fetch_catalog(
+      kSubmitTimeout, bind_weakly([this, request](const Result<CatalogPtr>& catalog) {
+        catalog ? channel_->confirm_catalog(*catalog) : handle_event(request);
+      }));
+}
+
+// Every write carries the binding until it is committed, so no position is saved without it.
+void SourceConsumer::append_binding_update(std::vector<MetadataUpdate>& updates) {
+  if (!unsaved_binding_) return;
+  std::string key = make_binding_key(source_.name);
+  if (context_.get_timeline().get_metadata().find_value(key) == unsaved_binding_)
+    return unsaved_binding_.reset();
+  updates.push_back({std::move(key), unsaved_binding_});
+}
+
+void SourceConsumer::append_anchor_updates(std::vector<MetadataUpdate>& updates) {
+  std::erase_if(unsaved_anchors_, [&](const auto& entry) {
+    return context_.get_timeline()
+        .get_metadata()
+        .find_value(make_anchor_key(source_.name, entry.first))
+        .has_value();
+  });
+  for (auto& [partition, anchor] : unsaved_anchors_) {
+    anchor.is_last = false;  // A later batch may overtake the heartbeat.
+    updates.push_back({make_anchor_key(source_.name, partition), encode_source_record(anchor)});
+  }
+}
+
+void SourceConsumer::submit_batches() {
+  const EpochTimeline& timeline = context_.get_timeline();
+  const MonotonicTime now = context_.loop.get_time();
+  for (auto entry = batches_.begin(); entry != batches_.end();) {
+    auto& [id, pending] = *entry++;
+    if (pending.is_submitted || pending.retry_time > now) continue;
+    // A batch that was committed and then sent again is refused, so the position decides.
+    const auto position = static_cast<std::int64_t>(timeline.get_position(
+        make_stream_name(source_.name, pending.batch.partition), timeline.get_newest_epoch()));
+    if (position >= pending.batch.next_offset) {
+      complete_batch(id);
+    } else if (position > pending.batch.previous_position) {
+      restart_reason_ = "another writer has moved its positions";
+    } else {
+      submit_batch(id, pending);
+    }
+  }
+}
+
+void SourceConsumer::submit_batch(std::uint64_t id, PendingBatch& pending) {
+  const PartitionBatch& batch = pending.batch;
+  pending.is_submitted = true;
+  std::vector<MetadataUpdate> updates = pending.skip_updates;
+  updates.push_back({make_anchor_key(source_.name, batch.partition)});
+  if (batch.anchor) updates.back().value = encode_source_record(*batch.anchor);
+  append_binding_update(updates);
+  context_.gateway.get_submitter().submit_batch(
+      {.stream = make_stream_name(source_.name, batch.partition),
+       .kind = StreamKind::kOffset,
+       .previous_position = static_cast<std::uint64_t>(batch.previous_position),
+       .last_position = static_cast<std::uint64_t>(batch.next_offset),
+       .metadata = std::move(updates),
+       .condition = lease_condition_,
+       .validation = {BatchValidation{batch.catalog_version}}},
+      batch.records, context_.loop.get_time() + kSubmitTimeout,
+      bind_weakly([this, id](const Result<Acceptance>& acceptance) {
+        handle_outcome(id, acceptance ? Status() : acceptance.get_error());
+      }));
+}
+
+void SourceConsumer::handle_outcome(std::uint64_t id, const Status& status) {
+  PendingBatch& pending = batches_.at(id);
+  if (status) return complete_batch(id);
+  pending.is_submitted = false;
+  pending.retry_time = context_.loop.get_time() + kResubmitDelay;
+  // A conflict resolves itself, and a gap is the consequence of another batch's error.
+  const Error& error = status.get_error();
+  if (error.code != ErrorCode::kSequenceConflict && error.code != ErrorCode::kSequenceGap) {
+    submit_error_ = error.message;
+  }
+  if (has_error_field(error, kStaleSchemaErrorField))
+    restart_reason_ = "a schema change has invalidated a batch";
+  // The sequencers would admit a cheaper batch. The next consumer reads the messages again.
+  const std::size_t byte_limit =
+      std::max<std::size_t>(pending.batch.records.size() / kBatchLimitDivisor, 1);
+  if (error.code == ErrorCode::kThrottled && byte_limit < counters_->max_batch_bytes &&
+      has_error_field(error, "charged_bytes")) {
+    counters_->max_batch_bytes = byte_limit;
+    counters_->batch_limit_expiry = context_.loop.get_time() + kBatchLimitLifetime;
+    restart_reason_ = "a batch exceeds the remaining memory or disk space";
+  }
+}
+
+void SourceConsumer::complete_batch(std::uint64_t id) {
+  const auto node = batches_.extract(id);
+  const PartitionBatch& batch = node.mapped().batch;
+  counters_->event_count += batch.event_count;
+  counters_->tombstone_count += batch.tombstone_count;
+  for (std::size_t index = 0; index < batch.match_counts.size(); ++index)
+    counters_->match_counts[index] += batch.match_counts[index];
+  channel_->release_bytes(batch.get_byte_count());
+  if (batches_.empty() || batches_.begin()->first > id) submit_error_.clear();
+}
+
+void SourceConsumer::advance_watermark() {
+  const EpochTimeline& timeline = context_.get_timeline();
+  const PartitionOffsets next_offsets = compute_next_offsets(
+      source_, read_positions(timeline, source_.name, timeline.get_newest_epoch()));
+  while (!unreached_samples_.empty() &&
+         compute_lag(next_offsets, unreached_samples_.front().end_offsets) == 0) {
+    // The first samples arrive before the reader has reported the topic's identity.
+    if (compare_identities(source_.definition.topic, source_.binding.identity,
+                           unreached_samples_.front().identity))
+      source_.progress.watermark = unreached_samples_.front().watermark;
+    unreached_samples_.pop_front();
+  }
+}
+
+std::string SourceConsumer::describe_error() const {
+  if (!submit_error_.empty()) return submit_error_;
+  if (!monitor_error_.empty()) return monitor_error_;
+  return reader_error_;
+}
+
+void SourceConsumer::send_heartbeat() {
+  std::string error = describe_error();
+  if (error.empty() != source_.progress.error.empty()) {
+    spdlog::warn("source {}: {}", source_.name, error.empty() ? "recovered" : error);
+  }
+  // The state is "starting" while there are no end offsets.
+  if (are_positions_verified_ || !error.empty() || is_halted())
+    source_.progress.end_offsets = end_offsets_;
+  source_.progress.error = std::move(error);
+  source_.progress.has_client_error = !monitor_error_.empty() || !reader_error_.empty();
+  source_.progress.heartbeat_id = context_.loop.generate_random();
+  UpdateMetadata command{make_progress_updates(source_), lease_condition_};
+  append_binding_update(command.updates);
+  append_anchor_updates(command.updates);
+  if (next_halt_cause_ && batches_.empty()) {
+    const SourceLease lease{context_.server_id, context_.loop.generate_random(), *next_halt_cause_};
+    command.updates.push_back({lease_condition_.key, encode_source_record(lease)});
+    if (lease.halt_cause.empty()) {
+      spdlog::info("source {} resumes", source_.name);
+    } else {
+      spdlog::error("source {} halts: {}", source_.name,
+                    describe_halt(source_.name, lease.halt_cause, false));
+    }
+  }
+  heartbeat_time_ = context_.loop.get_time();
+  is_heartbeat_pending_ = true;
+  context_.gateway.get_submitter().submit_command(
+      std::move(command), heartbeat_time_ + kSubmitTimeout,
+      bind_weakly([this](const Result<Acceptance>&) { is_heartbeat_pending_ = false; }));
+}
+
+}  // namespace epochgraph

@@ -1,0 +1,1 @@
+add_module(resources epochgraph_io epochgraph_model)

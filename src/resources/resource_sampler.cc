@@ -1,0 +1,150 @@
+#include "resources/resource_sampler.h"
+
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+#include <map>
+#include <memory>
+#include <set>
+#include <tuple>
+
+namespace epochgraph {
+namespace {
+
+constexpr std::uint64_t kMinMemoryReserveBytes = std::uint64_t{256} << 20;
+// About an hour of empty epochs.
+constexpr std::uint64_t kMaxBallastBytes = std::uint64_t{8} << 20;
+
+std::string_view get_host(const ServerDescriptor& server) {
+  return std::string_view(server.address).substr(0, server.address.rfind(':'));
+}
+
+std::uint64_t get_ballast_bytes(const DiskSpace& disk) {
+  return std::min(disk.get_reserve_bytes() / 8, kMaxBallastBytes);
+}
+
+// Deletes stop too once only `min_free_bytes` are left.
+Headroom limit_log_bytes(Headroom headroom, std::uint64_t min_free_bytes,
+                         std::uint64_t amplification) {
+  const auto compute_log_bytes = [&](std::uint64_t free_bytes) {
+    return (headroom.available_bytes - std::min(headroom.available_bytes, free_bytes)) /
+           amplification;
+  };
+  headroom.growth_log_bytes = compute_log_bytes(headroom.reserve_bytes);
+  headroom.total_log_bytes = compute_log_bytes(min_free_bytes);
+  return headroom;
+}
+
+}  // namespace
+
+LogAmplification estimate_amplification(const Topology& topology, ServerId server) {
+  const ServerDescriptor* self = topology.find_server(server);
+  std::set<ServerId> host_servers;
+  std::uint64_t host_sequencer_count = 0;
+  for (const ServerDescriptor& other : topology.servers) {
+    if (self == nullptr || get_host(other) != get_host(*self)) continue;
+    host_servers.insert(other.id);
+    host_sequencer_count += other.is_sequencer ? 1 : 0;
+  }
+  std::uint64_t own_replica_count = 0;
+  std::uint64_t host_replica_count = 0;
+  for (const PartitionPlacement& placement : topology.partitions) {
+    for (const ServerId replica : placement.replicas) {
+      own_replica_count += replica == server ? 1 : 0;
+      host_replica_count += host_servers.count(replica);
+    }
+  }
+  const auto scale_to_replicas = [&](std::uint64_t factor, std::uint64_t replica_count) {
+    return std::max(kMinAmplification,
+                    factor * replica_count / std::max<std::size_t>(topology.partitions.size(), 1));
+  };
+  return {scale_to_replicas(kGraphBytesPerLogByte, own_replica_count),
+          scale_to_replicas(kGraphBytesPerLogByte, host_replica_count),
+          scale_to_replicas(kWalBytesPerLogByte, host_replica_count) + host_sequencer_count};
+}
+
+std::uint64_t count_max_host_replicas(const Topology& topology) {
+  std::map<ServerId, std::string_view> hosts;
+  for (const ServerDescriptor& server : topology.servers) hosts[server.id] = get_host(server);
+  std::map<std::string_view, std::uint64_t> replica_counts;
+  std::uint64_t max_count = 0;
+  for (const PartitionPlacement& placement : topology.partitions) {
+    for (const ServerId replica : placement.replicas)
+      max_count = std::max(max_count, ++replica_counts[hosts[replica]]);
+  }
+  return max_count;
+}
+
+std::uint64_t get_min_free_disk_bytes(const DiskSpace& disk) { return get_ballast_bytes(disk) / 4; }
+
+std::uint64_t compute_memory_reserve(std::uint64_t limit_bytes, std::uint64_t resident_bytes) {
+  return std::min(limit_bytes / 3,
+                  std::max(limit_bytes / 20, kMinMemoryReserveBytes + resident_bytes / 8));
+}
+
+ResourceHeadroom compute_headroom(const ResourceSample& sample,
+                                  const LogAmplification& amplification,
+                                  std::uint64_t checkpoint_bytes) {
+  ResourceHeadroom headroom;
+  for (const auto& [kind, limit_bytes, available_bytes] : sample.memory.limits) {
+    const bool is_shared = kind == ResourceKind::kHostMemory || kind == ResourceKind::kCgroupMemory;
+    const std::uint64_t reserve_bytes =
+        compute_memory_reserve(limit_bytes, sample.memory.resident_bytes);
+    const Headroom memory =
+        limit_log_bytes({kind, limit_bytes, available_bytes, reserve_bytes}, reserve_bytes / 4,
+                        is_shared ? amplification.host_memory : amplification.process_memory);
+    if (std::tie(memory.growth_log_bytes, memory.total_log_bytes) <
+        std::tie(headroom.memory.growth_log_bytes, headroom.memory.total_log_bytes)) {
+      headroom.memory = memory;
+    }
+  }
+  if (const std::optional<DiskSpace>& disk = sample.disk) {
+    headroom.disk =
+        limit_log_bytes({ResourceKind::kDisk, disk->size_bytes, disk->available_bytes,
+                         disk->get_reserve_bytes() + checkpoint_bytes},
+                        get_ballast_bytes(*disk) / 2 + checkpoint_bytes, amplification.disk);
+  }
+  return headroom;
+}
+
+std::optional<DiskSpace> maintain_ballast(FileSystem& file_system, const std::string& directory) {
+  const std::optional<DiskSpace> disk = file_system.read_disk_space(directory);
+  if (!disk) return disk;
+  const std::string path = directory + "/ballast";
+  const std::uint64_t ballast_bytes = get_ballast_bytes(*disk);
+  if (file_system.open_file(path, OpenMode::kRead)) {
+    if (disk->available_bytes >= ballast_bytes) return disk;
+    spdlog::warn("only {} bytes of disk space are left; removing {}", disk->available_bytes, path);
+    (void)file_system.remove_file(path);
+  } else {
+    if (disk->available_bytes < disk->get_reserve_bytes()) return disk;
+    // The next call tries again.
+    const auto file = file_system.open_file(path, OpenMode::kCreate);
+    if (file && !(*file)->allocate_to(ballast_bytes)) (void)file_system.remove_file(path);
+  }
+  return file_system.read_disk_space(directory);
+}
+
+ResourceSampler::ResourceSampler(EventLoop& loop, const MemoryMonitor& memory,
+                                 FileSystem& file_system, std::string directory,
+                                 absl::AnyInvocable<SampleHandler()> begin_sample)
+    : loop_(loop),
+      memory_(memory),
+      file_system_(file_system),
+      directory_(std::move(directory)),
+      begin_sample_(std::move(begin_sample)) {}
+
+void ResourceSampler::start_sampling() {
+  const auto sample = std::make_shared<ResourceSample>();
+  loop_.run_on_worker(
+      WorkerQueue::kCompute,
+      [sample, &memory = memory_, &file_system = file_system_, directory = directory_] {
+        *sample = {memory.read_usage(), maintain_ballast(file_system, directory)};
+      },
+      [this, sample, handle_sample = begin_sample_()]() mutable {
+        handle_sample(*sample);
+        loop_.start_timer(kResourceSampleInterval, [this] { start_sampling(); });
+      });
+}
+
+}  // namespace epochgraph

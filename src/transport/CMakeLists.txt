@@ -1,0 +1,1 @@
+add_module(transport epochgraph_rpc)

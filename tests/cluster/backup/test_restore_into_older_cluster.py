@@ -1,0 +1,116 @@
+"""A new backup, and a cluster or a command of an earlier release."""
+
+import io
+import json
+from pathlib import Path
+
+import pytest
+
+from cluster.backup.test_backup import COUNT_QUERY, load_star_graph
+from harness.cluster import run_command
+from harness.commands import start_command
+from harness.events import delete_node, upsert_node
+from harness.holding_proxy import ForwardingHandler, HoldingProxy
+
+LAYOUT = {"partitions": 1, "replicas": 1, "sequencers": 1, "gateways": 1}
+VERSION_3_PREFIX = b"\x80\x00\x03"
+NOOP = {"op": "noop"}
+
+
+class OlderClusterHandler(ForwardingHandler):
+    """Like 0.2.0, has cluster version 2, no bulk loads and no stream states of version 3."""
+
+    def send_json(self, status: int, value: dict) -> None:
+        body = json.dumps(value).encode()
+        self.send_response_only(status)
+        self.send_header("Content-Length", str(len(body)))
+        self.end_headers()
+        self.wfile.write(body)
+
+    def forward_request(self) -> None:
+        if "/load" not in self.path:
+            return super().forward_request()
+        self.rfile.read(int(self.headers["Content-Length"]))
+        self.send_json(404, {"error": {"code": "NOT_FOUND", "message": "no such route"}})
+
+    def do_DELETE(self) -> None:
+        self.forward_request()
+
+    do_PUT = do_DELETE
+
+    def do_GET(self) -> None:
+        if self.path == "/v1/status":
+            return self.send_json(200, {"cluster_version": 2})
+        self.forward_request()
+
+    def do_POST(self) -> None:
+        body = self.rfile.read(int(self.headers["Content-Length"]))
+        if self.path == "/v1/restore/positions" and VERSION_3_PREFIX in body:
+            error = {"code": "INVALID_REQUEST", "message": "the data has format version 3"}
+            return self.send_json(400, {"error": error})
+        socket_file, self.rfile = self.rfile, io.BytesIO(body)
+        self.forward_request()
+        self.rfile = socket_file
+
+
+@pytest.fixture
+def backup_directory(start_cluster, tmp_path: Path) -> Path:
+    source = start_cluster(**LAYOUT)
+    client = source.create_client()
+    client.put_schema({"nodes": {"A": {"id": "int"}}})
+    client.append_events([NOOP] * 1000, "s")
+    run_command("backup", "--url", source.get_url(), "--to", tmp_path / "backup")
+    return tmp_path / "backup"
+
+
+def test_checksums_are_omitted_below_version_3(start_cluster, backup_directory: Path) -> None:
+    target = start_cluster(**LAYOUT)
+    proxy = HoldingProxy(target.get_nodes("gateway")[0]["http"], "no held target")
+    proxy.server.RequestHandlerClass = OlderClusterHandler
+    with proxy:
+        run_command("restore", "--url", proxy.url, "--from", backup_directory)
+    client = target.create_client()
+    assert client.post_events("s", [NOOP] * 1000, 1).body["skipped_count"] == 1000
+    assert client.post_events("s", [upsert_node(("A", 1))], 500).status == 409
+
+
+def test_manifest_with_checksums_has_version_2(backup_directory: Path) -> None:
+    assert (backup_directory / "manifest").read_bytes()[:12] == b"EGBACKUP\x02\x00\x00\x00"
+
+
+def test_restore_that_began_in_the_log_resumes_there(start_cluster, tmp_path: Path) -> None:
+    source, target = (start_cluster(**LAYOUT) for _ in range(2))
+    expected_rows = load_star_graph(source.create_client(), 100)
+    run_command("backup", "--url", source.get_url(), "--to", tmp_path / "backup")
+    client, arguments = target.create_client(), ["restore", "--from", tmp_path / "backup", "--url"]
+    proxy = HoldingProxy(client.address, "/v1/restore/records", 0)
+    proxy.server.RequestHandlerClass = OlderClusterHandler
+    with proxy, start_command(*arguments, proxy.url) as restore:
+        try:
+            proxy.wait_for_held_reply()
+        finally:
+            restore.kill()
+    assert "Resuming" in run_command(*arguments, target.get_url()).stderr
+    assert client.fetch_rows(COUNT_QUERY) == expected_rows
+    assert client.get_status()["load"] is None
+
+
+@pytest.mark.parametrize("feature", ["merge_rule", "suppression", "shards"])
+def test_feature_of_version_4_is_refused_below_it(start_cluster, tmp_path, feature: str) -> None:
+    source, target = (start_cluster(**LAYOUT) for _ in range(2))
+    rules = {"n": "sum"} if feature == "merge_rule" else {}
+    client = source.create_client()
+    client.put_schema({"nodes": {"A": {"id": "int", "props": {"n": "int"}, "merge": rules}}})
+    if feature == "suppression":
+        client.append_events([delete_node(("A", 1)) | {"suppress_for": "P1D"}])
+    run_command("backup", "--url", source.get_url(), "--to", tmp_path / "backup")
+    arguments = ["restore", "--from", tmp_path / "backup"]
+    arguments += ["--shard-count", 2, "--shard-index", 0] if feature == "shards" else []
+    client = target.create_client()
+    proxy = HoldingProxy(client.address, "no held target")
+    proxy.server.RequestHandlerClass = OlderClusterHandler
+    with proxy:
+        result = run_command(*arguments, "--url", proxy.url, check=False)
+    assert result.returncode == 1 and "needs cluster version 4" in result.stderr
+    assert client.fetch_rows("RETURN 1") == [[1]]
+    assert client.send_request("GET", "/v1/schema").body["nodes"] == {}
