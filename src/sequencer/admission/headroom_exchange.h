@@ -4,6 +4,7 @@
 #pragma once
 
 #include "resources/resource_sampler.h"
+#include "rpc/server_context.h"
 #include "sequencer/feed/progress_table.h"
 
 namespace epochgraph {
