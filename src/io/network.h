@@ -13,8 +13,8 @@
 
 namespace epochgraph {
 
-// Selects the decoder and the handler of a message. rpc/messenger.h lists the ranges.
-using MessageType = std::uint16_t;
+// Selects the decoder and the handler of a message. Defined in rpc/message_types.h.
+enum class MessageType : std::uint16_t;
 // Messages keep their order within a channel. Channels share a link's bandwidth equally.
 using MessageChannel = std::uint16_t;
 

@@ -1,1 +1,1 @@
-add_module(raft epochgraph_io)
+add_module(raft epochgraph_rpc)

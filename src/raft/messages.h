@@ -11,7 +11,7 @@
 
 #include "base/bytes.h"
 #include "base/ids.h"
-#include "io/network.h"
+#include "rpc/message_types.h"
 
 namespace epochgraph::raft {
 
@@ -83,7 +83,7 @@ struct MessageHeader {
 };
 
 struct VoteRequest {
-  static constexpr MessageType kType = 20;
+  static constexpr MessageType kType = MessageType::kRaftVoteRequest;
   MessageHeader header;      // `is_recovering` is false; see VoteReply::has_lost_log.
   bool is_pre_vote = false;  // Asks about header.term + 1 and changes no vote.
   LogIndex last_index = 0;
@@ -91,7 +91,7 @@ struct VoteRequest {
 };
 
 struct VoteReply {
-  static constexpr MessageType kType = 21;
+  static constexpr MessageType kType = MessageType::kRaftVoteReply;
   MessageHeader header;
   Term request_term = 0;
   std::uint64_t request_nonce = 0;
@@ -102,7 +102,7 @@ struct VoteReply {
 };
 
 struct AppendRequest {
-  static constexpr MessageType kType = 22;
+  static constexpr MessageType kType = MessageType::kRaftAppendRequest;
   MessageHeader header;
   LogIndex previous_index = 0;
   Term previous_term = 0;
@@ -119,7 +119,7 @@ struct AppendRequest {
 // Sent while an empty AppendRequest would have to wait behind entries. It has a channel of its
 // own and names no position in the log, so it can overtake them. AppendReply answers it.
 struct Heartbeat {
-  static constexpr MessageType kType = 27;
+  static constexpr MessageType kType = MessageType::kRaftHeartbeat;
   MessageHeader header;
   LogIndex commit_index = 0;
   std::uint64_t read_round = 0;
@@ -127,7 +127,7 @@ struct Heartbeat {
 
 // Sent at once for each request, and again when more of the log is durable.
 struct AppendReply {
-  static constexpr MessageType kType = 23;
+  static constexpr MessageType kType = MessageType::kRaftAppendReply;
   MessageHeader header;
   std::uint64_t read_round = 0;
   LogIndex matched_index = 0;  // The log equals the leader's up to here.
@@ -139,7 +139,7 @@ struct AppendReply {
 };
 
 struct SnapshotChunk {
-  static constexpr MessageType kType = 24;
+  static constexpr MessageType kType = MessageType::kRaftSnapshotChunk;
   MessageHeader header;
   LogPrefix prefix;
   std::uint64_t total_bytes = 0;
@@ -148,7 +148,7 @@ struct SnapshotChunk {
 };
 
 struct SnapshotReply {
-  static constexpr MessageType kType = 25;
+  static constexpr MessageType kType = MessageType::kRaftSnapshotReply;
   MessageHeader header;
   LogIndex index = 0;
   std::uint64_t received_bytes = 0;
@@ -156,7 +156,7 @@ struct SnapshotReply {
 
 // The leader has stepped down voluntarily, so its followers need not wait for their timeout.
 struct Resignation {
-  static constexpr MessageType kType = 26;
+  static constexpr MessageType kType = MessageType::kRaftResignation;
   MessageHeader header;
   std::optional<ServerId> successor;  // Campaigns without a delay.
 };

@@ -4,8 +4,8 @@
 
 #include <vector>
 
-#include "io/network.h"
 #include "model/catalog.h"
+#include "rpc/message_types.h"
 
 namespace epochgraph {
 
@@ -13,18 +13,18 @@ inline constexpr Duration kDiscoveryInterval = 1s;
 
 // Answered only by a gateway whose catalog is newer than `known_version`.
 struct DiscoveryRequest {
-  static constexpr MessageType kType = 10;
+  static constexpr MessageType kType = MessageType::kDiscoveryRequest;
   Epoch known_version;
   bool is_from_storage = false;  // Selects the reply, because one server may have both roles.
 };
 
 struct StorageDiscoveryReply {
-  static constexpr MessageType kType = 11;
+  static constexpr MessageType kType = MessageType::kStorageDiscoveryReply;
   Catalog catalog;
 };
 
 struct GatewayDiscoveryReply {
-  static constexpr MessageType kType = 12;
+  static constexpr MessageType kType = MessageType::kGatewayDiscoveryReply;
   Topology topology;
 };
 

@@ -4,13 +4,14 @@
 #include <vector>
 
 #include "rpc/log_messages.h"
+#include "rpc/message_types.h"
 
 namespace epochgraph {
 
 // The replica's digest differs from a peer's, and nothing shows which is right. The replica must
 // answer nothing until its server restarts, and so loads it from its disk again.
 struct DisputeNotice {
-  static constexpr MessageType kType = 61;
+  static constexpr MessageType kType = MessageType::kDisputeNotice;
   ReplicaDigest reported;
 };
 
@@ -22,7 +23,7 @@ struct CopyOrigin {
 // The sender's replicas that were copied from a peer, until the samples have covered them. Such a
 // replica has its source's damage too. Sent to every member about once a second.
 struct CopyOrigins {
-  static constexpr MessageType kType = 62;
+  static constexpr MessageType kType = MessageType::kCopyOrigins;
   std::vector<CopyOrigin> origins;
 };
 

@@ -27,12 +27,12 @@
 #include "base/result.h"
 #include "base/time.h"
 #include "base/trailing_field.h"
-#include "io/network.h"
 #include "model/catalog.h"
 #include "model/event_hash.h"
 #include "model/suppression_lookup.h"
 #include "rpc/load_command.h"
 #include "rpc/log_messages.h"
+#include "rpc/message_types.h"
 #include "rpc/replay_sums.h"
 
 namespace epochgraph {
@@ -47,7 +47,7 @@ struct LeaderHint {
 };
 
 struct LeaderAnnouncement {
-  static constexpr MessageType kType = 70;
+  static constexpr MessageType kType = MessageType::kLeaderAnnouncement;
   LeaderHint hint;
 };
 
@@ -84,7 +84,7 @@ inline constexpr const char* kStaleSchemaErrorField = "catalog_epoch";
 // All new events of a batch enter one epoch. The leader holds a batch that is early, from any
 // gateway, or throttled, for up to `timeout`.
 struct SubmitBatch {
-  static constexpr MessageType kType = 71;
+  static constexpr MessageType kType = MessageType::kSubmitBatch;
   std::uint64_t request_id = 0;  // Unique across the gateway's restarts: start at a random value.
   Duration timeout{};            // Leave time for the reply within the client's timeout.
   std::string stream;
@@ -162,7 +162,7 @@ using Command = std::variant<ExtendSchema, UpdateMetadata, AdvancePositions, Add
                              RemoveServer, RebalanceReplicas, ConfirmTime, ChangeLoad>;
 
 struct SubmitCommand {
-  static constexpr MessageType kType = 72;
+  static constexpr MessageType kType = MessageType::kSubmitCommand;
   std::uint64_t request_id = 0;
   Command command;
 };
@@ -184,7 +184,7 @@ struct BatchDetails {
 
 // Answers SubmitBatch and SubmitCommand.
 struct SubmitReply {
-  static constexpr MessageType kType = 73;
+  static constexpr MessageType kType = MessageType::kSubmitReply;
   std::uint64_t request_id = 0;
   SubmitOutcome outcome = SubmitOutcome::kNotLeader;
   Epoch epoch;                 // A committed epoch that includes the request.
@@ -197,12 +197,12 @@ struct SubmitReply {
 
 // Probes that arrive together share one quorum round.
 struct FreshnessProbe {
-  static constexpr MessageType kType = 74;
+  static constexpr MessageType kType = MessageType::kFreshnessProbe;
   std::uint64_t probe_id = 0;  // Unique across the gateway's restarts.
 };
 
 struct FreshnessReply {
-  static constexpr MessageType kType = 75;
+  static constexpr MessageType kType = MessageType::kFreshnessReply;
   std::uint64_t probe_id = 0;
   // Includes everything committed before the probe was sent. Absent if the member is no leader.
   std::optional<Epoch> committed_epoch;
@@ -212,7 +212,7 @@ struct FreshnessReply {
 
 // Replaces the gateway's previous subscription at that member.
 struct FeedSubscribe {
-  static constexpr MessageType kType = 76;
+  static constexpr MessageType kType = MessageType::kFeedSubscribe;
   std::uint64_t subscription_id = 0;  // Random.
   std::optional<Epoch> after;         // The gateway's newest epoch; absent after its start.
   Epoch closed_epoch;                 // The newest that the gateway knows.
@@ -250,7 +250,7 @@ struct ClusterHealth {
 };
 
 struct FeedUpdate {
-  static constexpr MessageType kType = 77;
+  static constexpr MessageType kType = MessageType::kFeedUpdate;
   std::uint64_t subscription_id = 0;
   // Present if the gateway has no epoch or one below the horizon: the whole state near the horizon
   // (all positions, all metadata, the catalog). It replaces the gateway's history.
@@ -268,7 +268,7 @@ struct FeedUpdate {
 
 // Any member answers. Only the leader knows `throttle_reason` and `held_bytes`.
 struct ClusterStatusRequest {
-  static constexpr MessageType kType = 78;
+  static constexpr MessageType kType = MessageType::kClusterStatusRequest;
   std::uint64_t request_id = 0;
 };
 
@@ -293,7 +293,7 @@ struct ReplicaStatus {
 };
 
 struct ClusterStatusReply {
-  static constexpr MessageType kType = 79;
+  static constexpr MessageType kType = MessageType::kClusterStatusReply;
   std::uint64_t request_id = 0;
   LeaderHint hint;
   Epoch committed_epoch;

@@ -75,8 +75,8 @@ TEST(GatewayMessagesTest, RelayedMessagesPrefixThePlainOnes) {
   const SubmitReply reply{.request_id = 9, .details = {BatchDetails()}};
   EXPECT_EQ(encode_to_string(RelayedReply<SubmitReply>{ServerId(4), reply}),
             "\x04" + encode_to_string(reply));
-  EXPECT_EQ(RelayedRequest<SubmitBatch>::kType, 86);
-  EXPECT_EQ(RelayedReply<FreshnessReply>::kType, 90);
+  EXPECT_EQ(get_wire_number(RelayedRequest<SubmitBatch>::kType), 86);
+  EXPECT_EQ(get_wire_number(RelayedReply<FreshnessReply>::kType), 90);
 }
 
 }  // namespace

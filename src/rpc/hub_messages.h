@@ -5,8 +5,8 @@
 #include <cstdint>
 #include <vector>
 
-#include "io/network.h"
 #include "model/edge_copy.h"
+#include "rpc/message_types.h"
 
 namespace epochgraph {
 
@@ -25,7 +25,7 @@ struct SplitNodeLoad {
 
 // Sent to every sequencer a few times per second, unless it is empty. Only the leader uses it.
 struct HubStatistics {
-  static constexpr MessageType kType = 68;
+  static constexpr MessageType kType = MessageType::kHubStatistics;
   // Unsplit nodes above the server's size or update rate threshold, the busiest first.
   std::vector<SplitCandidate> split_candidates;
   std::vector<SplitNodeLoad> loads;
@@ -33,13 +33,13 @@ struct HubStatistics {
 
 // A replica that cannot answer at once sends nothing.
 struct EdgePageRequest {
-  static constexpr MessageType kType = 66;
+  static constexpr MessageType kType = MessageType::kEdgePageRequest;
   std::uint64_t request_id = 0;  // Random.
   EdgePageQuery query;
 };
 
 struct EdgePageReply {
-  static constexpr MessageType kType = 67;
+  static constexpr MessageType kType = MessageType::kEdgePageReply;
   std::uint64_t request_id = 0;
   EdgePage page;
 };

@@ -4,14 +4,14 @@
 #include <cstdint>
 #include <string>
 
-#include "io/network.h"
 #include "model/catalog.h"
+#include "rpc/message_types.h"
 
 namespace epochgraph {
 
 // A replica that cannot answer at once sends nothing.
 struct IndexPageRequest {
-  static constexpr MessageType kType = 64;
+  static constexpr MessageType kType = MessageType::kIndexPageRequest;
   std::uint64_t request_id = 0;  // Random.
   PartitionId partition;
   ReplicatedProperty property;
@@ -20,7 +20,7 @@ struct IndexPageRequest {
 };
 
 struct IndexPage {
-  static constexpr MessageType kType = 65;
+  static constexpr MessageType kType = MessageType::kIndexPage;
   std::uint64_t request_id = 0;
   // A record sequence of upsert_node, with the values at one epoch from min_epoch on.
   std::string records;

@@ -4,6 +4,7 @@
 #include <cstdint>
 
 #include "rpc/gateway_messages.h"
+#include "rpc/message_types.h"
 
 namespace epochgraph {
 
@@ -13,7 +14,7 @@ inline constexpr std::size_t kMaxMarkedBatchBytes = std::size_t{1} << 20;
 
 // Follows a batch, at most once per kSubmissionMarkInterval. From cluster version 3 on.
 struct SubmissionMark {
-  static constexpr MessageType kType = 95;
+  static constexpr MessageType kType = MessageType::kSubmissionMark;
   static constexpr MessageType kChannel = SubmitBatch::kType;
   std::uint64_t clock_id = 0;  // Send times are comparable if it is equal.
   Duration send_time{};

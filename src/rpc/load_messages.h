@@ -10,7 +10,7 @@
 
 #include "base/result.h"
 #include "format/stored_load.h"
-#include "io/network.h"
+#include "rpc/message_types.h"
 
 namespace epochgraph {
 
@@ -27,20 +27,20 @@ struct DeliveredRunPart {
 
 // From a gateway: the parts of one run for all replicas of the server, and the replicated part.
 struct RunDelivery {
-  static constexpr MessageType kType = 112;
+  static constexpr MessageType kType = MessageType::kRunDelivery;
   std::uint64_t request_id = 0;
   Epoch begin_epoch;
   std::vector<DeliveredRunPart> parts;
 };
 
 struct RunReceipt {
-  static constexpr MessageType kType = 113;
+  static constexpr MessageType kType = MessageType::kRunReceipt;
   std::uint64_t request_id = 0;
   std::optional<Error> error;  // Absent if all parts are durable.
 };
 
 struct LoadReportRequest {
-  static constexpr MessageType kType = 114;
+  static constexpr MessageType kType = MessageType::kLoadReportRequest;
   std::uint64_t request_id = 0;
   Epoch begin_epoch;
   bool includes_runs = false;
@@ -55,7 +55,7 @@ struct ReplicaLoadReport {
 
 // Empty if the server does not know the load, or has not opened its files.
 struct LoadReport {
-  static constexpr MessageType kType = 115;
+  static constexpr MessageType kType = MessageType::kLoadReport;
   std::uint64_t request_id = 0;
   std::vector<ReplicaLoadReport> replicas;
   std::vector<format::StoredRun> runs;  // Those of which the server has all its parts.
@@ -63,7 +63,7 @@ struct LoadReport {
 
 // From a storage server that lacks runs of a sealed load, to a peer.
 struct RunRepairRequest {
-  static constexpr MessageType kType = 116;
+  static constexpr MessageType kType = MessageType::kRunRepairRequest;
   std::uint64_t request_id = 0;
   Epoch begin_epoch;
   PartitionId partition;
@@ -71,7 +71,7 @@ struct RunRepairRequest {
 };
 
 struct RunRepairReply {
-  static constexpr MessageType kType = 117;
+  static constexpr MessageType kType = MessageType::kRunRepairReply;
   std::uint64_t request_id = 0;
   std::vector<DeliveredRunPart> parts;  // Empty if the peer has no other run.
 };

@@ -23,10 +23,10 @@
 
 #include "base/ids.h"
 #include "base/time.h"
-#include "io/network.h"
 #include "model/catalog.h"
 #include "model/index_statistics.h"
 #include "resources/resource_headroom.h"
+#include "rpc/message_types.h"
 
 namespace epochgraph {
 
@@ -41,7 +41,7 @@ struct EpochPosition {
 };
 
 struct Subscribe {
-  static constexpr MessageType kType = 50;
+  static constexpr MessageType kType = MessageType::kSubscribe;
   std::uint64_t subscription_id = 0;  // Random.
   EpochPosition after;
   std::vector<PartitionId> partitions;
@@ -67,7 +67,7 @@ struct DeliveredEpoch {
 };
 
 struct EpochDelivery {
-  static constexpr MessageType kType = 51;
+  static constexpr MessageType kType = MessageType::kEpochDelivery;
   std::uint64_t subscription_id = 0;
   std::vector<DeliveredEpoch> epochs;
   // The member's current values, which may be ahead of `epochs` and behind another member's.
@@ -80,7 +80,7 @@ struct EpochDelivery {
 
 // The next records of the slice of `partition` in the subscription's next epoch.
 struct SlicePart {
-  static constexpr MessageType kType = 57;
+  static constexpr MessageType kType = MessageType::kSlicePart;
   static constexpr MessageType kChannel = EpochDelivery::kType;
   std::uint64_t subscription_id = 0;
   Epoch epoch;
@@ -91,7 +91,7 @@ struct SlicePart {
 
 // Restarts the timeout: the next epoch is being read or sliced, or is queued behind other messages.
 struct DeliveryPending {
-  static constexpr MessageType kType = 58;
+  static constexpr MessageType kType = MessageType::kDeliveryPending;
   std::uint64_t subscription_id = 0;
 };
 
@@ -104,7 +104,7 @@ enum class SubscriptionFailure : std::uint8_t {
 };
 
 struct SubscriptionRefusal {
-  static constexpr MessageType kType = 52;
+  static constexpr MessageType kType = MessageType::kSubscriptionRefusal;
   std::uint64_t subscription_id = 0;
   SubscriptionFailure failure = SubscriptionFailure::kTrimmed;
   EpochPosition oldest_position;  // The oldest value of `after` that this member accepts.
@@ -113,7 +113,7 @@ struct SubscriptionRefusal {
 
 // Optional: a member also ends a subscription that a later report of its server does not list.
 struct Unsubscribe {
-  static constexpr MessageType kType = 53;
+  static constexpr MessageType kType = MessageType::kUnsubscribe;
   static constexpr MessageType kChannel = Subscribe::kType;
   std::uint64_t subscription_id = 0;
 };
@@ -152,7 +152,7 @@ struct HeadroomReport {
 
 // Replaces the server's previous report, so it lists all hosted partitions, as learner too.
 struct ProgressReport {
-  static constexpr MessageType kType = 54;
+  static constexpr MessageType kType = MessageType::kProgressReport;
   static constexpr MessageType kChannel = Subscribe::kType;
   std::uint64_t incarnation = 0;    // Random for each start of the server.
   std::uint64_t report_number = 0;  // Increases within an incarnation.
@@ -177,7 +177,7 @@ struct ReplicaDigest {
 
 // Sent to any member about once a second. The member forwards it to the leader.
 struct ReplicaStatistics {
-  static constexpr MessageType kType = 55;
+  static constexpr MessageType kType = MessageType::kReplicaStatistics;
   std::vector<ReplicaDigest> digests;
   // Only release 0.2.1 fills it. Without an epoch, a candidate may have been deleted since.
   std::vector<NodeKey> ignored_hub_candidates;
@@ -187,7 +187,7 @@ struct ReplicaStatistics {
 // The replica's digest differs from that of a majority of the partition's replicas.
 // The replica must stop and answer nothing.
 struct DivergenceNotice {
-  static constexpr MessageType kType = 56;
+  static constexpr MessageType kType = MessageType::kDivergenceNotice;
   ReplicaDigest reported;
 };
 

@@ -2,13 +2,6 @@
 //
 // A message is a struct that base/codec.h can encode, with `static constexpr MessageType kType`.
 // Each type is a channel of its own, unless `kChannel` names the type that it stays in order with.
-// Ranges of kType:
-//     1 to  19  status and metrics of any server
-//    20 to  49  sequencer and sequencer
-//    50 to  69  sequencer and storage node
-//    70 to  99  sequencer and gateway
-//   100 to 119  gateway and storage node
-//   120 to 139  storage node and storage node
 #pragma once
 
 #include <absl/functional/any_invocable.h>
@@ -20,6 +13,7 @@
 
 #include "base/codec.h"
 #include "io/network.h"
+#include "rpc/message_types.h"
 
 namespace epochgraph {
 
@@ -46,10 +40,12 @@ class Messenger final : private NetworkHandler {
   // std::string_view fields are valid only during the call.
   template <typename Message, typename Handler>
   void register_handler(Handler handler) {
-    static_assert(Message::kType < kMessageTypeCount);
-    GRAPH_CHECK(!decoders_[Message::kType], "message type {} has two handlers", Message::kType);
-    decoders_[Message::kType] = [handler = std::move(handler)](ServerId sender,
-                                                               std::string_view payload) mutable {
+    constexpr std::size_t kIndex = get_wire_number(Message::kType);
+    static_assert(kIndex < kMessageTypeCount);
+    GRAPH_CHECK(!decoders_[kIndex], "message type {} has two handlers",
+                get_message_name(Message::kType));
+    decoders_[kIndex] = [handler = std::move(handler)](ServerId sender,
+                                                       std::string_view payload) mutable {
       ByteReader reader(payload);
       Message message{};
       decode_value(reader, message);
@@ -69,16 +65,17 @@ class Messenger final : private NetworkHandler {
   std::uint64_t get_rejected_message_count() const { return rejected_message_count_; }
 
  private:
-  static constexpr MessageType kMessageTypeCount = 256;
+  static constexpr std::size_t kMessageTypeCount = 256;
 
   template <typename Message>
   static constexpr MessageChannel get_channel() {
-    if constexpr (requires { Message::kChannel; }) return Message::kChannel;
-    return Message::kType;
+    if constexpr (requires { Message::kChannel; }) return get_wire_number(Message::kChannel);
+    return get_wire_number(Message::kType);
   }
 
   void handle_message(ServerId sender, MessageType type, std::string_view payload) override {
-    if (type >= kMessageTypeCount || !decoders_[type] || !decoders_[type](sender, payload)) {
+    const std::size_t index = get_wire_number(type);
+    if (index >= kMessageTypeCount || !decoders_[index] || !decoders_[index](sender, payload)) {
       ++rejected_message_count_;
     }
   }

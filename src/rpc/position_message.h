@@ -4,14 +4,15 @@
 #include <algorithm>
 
 #include "rpc/log_messages.h"
+#include "rpc/message_types.h"
 
 namespace epochgraph {
 
 // A member without a leader forwards the position of a Subscribe to the other voters. A server
 // also sends its own, since its subscriptions may be paused. Release 0.2.0 ignores the message.
 struct ForwardedPosition {
-  static constexpr MessageType kType = 33;
-  static constexpr MessageType kChannel = 32;  // That of ForwardedProgress.
+  static constexpr MessageType kType = MessageType::kForwardedPosition;
+  static constexpr MessageType kChannel = MessageType::kForwardedProgress;
   ServerId server;
   EpochPosition position;
 };

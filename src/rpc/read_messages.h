@@ -11,7 +11,7 @@
 #include "base/ids.h"
 #include "base/result.h"
 #include "base/time.h"
-#include "io/network.h"
+#include "rpc/message_types.h"
 
 namespace epochgraph {
 
@@ -44,12 +44,12 @@ struct ReadBranch {
 
 // The replies of branches with `route_key` go to the sender, which repeats this every second.
 struct ReplyRouteAnnouncement {
-  static constexpr MessageType kType = 106;
+  static constexpr MessageType kType = MessageType::kReplyRouteAnnouncement;
   std::uint64_t route_key = 0;
 };
 
 struct ReadRequest {
-  static constexpr MessageType kType = 100;
+  static constexpr MessageType kType = MessageType::kReadRequest;
   std::uint64_t request_id = 0;  // Unique among the sender's requests, also across its restarts.
   PartitionId partition;
   Epoch epoch;
@@ -83,7 +83,7 @@ enum class ReadStatus : std::uint8_t {
 };
 
 struct ReadReply {
-  static constexpr MessageType kType = 101;
+  static constexpr MessageType kType = MessageType::kReadReply;
   std::uint64_t request_id = 0;
   ReadStatus status = ReadStatus::kOk;
   Epoch applied_epoch;               // Of the replica, when it replied.
@@ -96,21 +96,21 @@ struct ReadReply {
 
 // Stops a held or running request, which then gets no reply. Worth sending only for long reads.
 struct ReadCancel {
-  static constexpr MessageType kType = 102;
+  static constexpr MessageType kType = MessageType::kReadCancel;
   std::uint64_t request_id = 0;
 };
 
 // Sent once when a request continues in the background. The replica is alive and working, so the
 // gateway does not hedge the request merely because it is slow.
 struct ReadDeferred {
-  static constexpr MessageType kType = 103;
+  static constexpr MessageType kType = MessageType::kReadDeferred;
   std::uint64_t request_id = 0;
 };
 
 // Sent once when a request for a closed epoch waits, because this replica has not applied it yet. A
 // majority of the replicas has, so the gateway need not wait out its hedge delay.
 struct ReadHeld {
-  static constexpr MessageType kType = 105;
+  static constexpr MessageType kType = MessageType::kReadHeld;
   std::uint64_t request_id = 0;
 };
 
@@ -120,7 +120,7 @@ inline constexpr Duration kEpochLeaseDuration = 30s;
 // replicas of `partitions` that still have it. Replaces the lease with the same id, so an empty
 // `partitions` ends it. It has no reply: the holder repeats it every few seconds.
 struct EpochLease {
-  static constexpr MessageType kType = 104;
+  static constexpr MessageType kType = MessageType::kEpochLease;
   std::uint64_t lease_id = 0;
   Epoch epoch;
   std::vector<PartitionId> partitions;

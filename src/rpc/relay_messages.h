@@ -6,6 +6,7 @@
 // keeps no state, so the gateway repeats lost requests as it does on the direct link.
 #pragma once
 
+#include <cstdlib>
 #include <optional>
 
 #include "rpc/gateway_messages.h"
@@ -13,13 +14,19 @@
 
 namespace epochgraph {
 
-// Maps the types 71 to 75 to the types 86 to 90.
-inline constexpr MessageType kRelayedTypeOffset = 15;
+consteval MessageType get_relayed_type(MessageType type) {
+  if (type == SubmitBatch::kType) return MessageType::kRelayedSubmitBatch;
+  if (type == SubmitCommand::kType) return MessageType::kRelayedSubmitCommand;
+  if (type == SubmitReply::kType) return MessageType::kRelayedSubmitReply;
+  if (type == FreshnessProbe::kType) return MessageType::kRelayedFreshnessProbe;
+  if (type == FreshnessReply::kType) return MessageType::kRelayedFreshnessReply;
+  std::abort();  // Fails the compilation.
+}
 
 // `Request` is SubmitBatch, SubmitCommand or FreshnessProbe.
 template <typename Request>
 struct RelayedRequest {
-  static constexpr MessageType kType = Request::kType + kRelayedTypeOffset;
+  static constexpr MessageType kType = get_relayed_type(Request::kType);
   ServerId gateway;
   // A member in another term answers as a non-leader does, so a copy that a relay has delayed never
   // reaches a later leader.
@@ -30,7 +37,7 @@ struct RelayedRequest {
 // `Reply` is SubmitReply or FreshnessReply.
 template <typename Reply>
 struct RelayedReply {
-  static constexpr MessageType kType = Reply::kType + kRelayedTypeOffset;
+  static constexpr MessageType kType = get_relayed_type(Reply::kType);
   ServerId gateway;
   Reply reply;  // Last, because it may end with a TrailingField.
 };

@@ -5,20 +5,20 @@
 #include <string>
 
 #include "base/metrics.h"
-#include "io/network.h"
 #include "rpc/log_messages.h"
+#include "rpc/message_types.h"
 
 namespace epochgraph {
 
 // Every server answers at once, whatever its roles and their state.
 struct ServerReportRequest {
-  static constexpr MessageType kType = 1;
+  static constexpr MessageType kType = MessageType::kServerReportRequest;
   std::uint64_t request_id = 0;
   bool include_metrics = false;
 };
 
 struct ServerReport {
-  static constexpr MessageType kType = 2;
+  static constexpr MessageType kType = MessageType::kServerReport;
   std::uint64_t request_id = 0;
   std::string version;
   // Of the process and of all its roles. The gateway adds the label "node".

@@ -9,6 +9,7 @@
 
 #include "base/trailing_field.h"
 #include "rpc/gateway_messages.h"
+#include "rpc/message_types.h"
 
 namespace epochgraph {
 
@@ -35,13 +36,13 @@ struct StreamStatePage {
 };
 
 struct StreamStateRequest {
-  static constexpr MessageType kType = 80;
+  static constexpr MessageType kType = MessageType::kStreamStateRequest;
   std::uint64_t request_id = 0;
   StreamStateCursor cursor;
 };
 
 struct StreamStateReply {
-  static constexpr MessageType kType = 81;
+  static constexpr MessageType kType = MessageType::kStreamStateReply;
   std::uint64_t request_id = 0;
   // Absent if the member is behind the cursor's epoch, or does not hold its state.
   std::optional<StreamStatePage> page;

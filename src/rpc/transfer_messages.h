@@ -9,6 +9,7 @@
 #include "base/ids.h"
 #include "base/time.h"
 #include "rpc/log_messages.h"
+#include "rpc/message_types.h"
 
 namespace epochgraph {
 
@@ -21,7 +22,7 @@ enum class TransferKind : std::uint8_t {
 };
 
 struct TransferRequest {
-  static constexpr MessageType kType = 120;
+  static constexpr MessageType kType = MessageType::kTransferRequest;
   std::uint64_t transfer_id = 0;  // Random.
   PartitionId partition;
   TransferKind kind = TransferKind::kCheckpointAtHorizon;
@@ -31,7 +32,7 @@ struct TransferRequest {
 };
 
 struct TransferBatch {
-  static constexpr MessageType kType = 121;
+  static constexpr MessageType kType = MessageType::kTransferBatch;
   std::uint64_t transfer_id = 0;
   std::uint64_t batch_number = 0;
   EpochPosition position;
@@ -42,19 +43,19 @@ struct TransferBatch {
 
 // The source lacks the epoch, is busy, or no longer knows the transfer.
 struct TransferRefusal {
-  static constexpr MessageType kType = 122;
+  static constexpr MessageType kType = MessageType::kTransferRefusal;
   std::uint64_t transfer_id = 0;
 };
 
 // Answers a repeated request whose batch is still being produced.
 struct TransferPending {
-  static constexpr MessageType kType = 124;
+  static constexpr MessageType kType = MessageType::kTransferPending;
   std::uint64_t transfer_id = 0;
 };
 
 // Releases the pin before the lease ends.
 struct TransferEnd {
-  static constexpr MessageType kType = 123;
+  static constexpr MessageType kType = MessageType::kTransferEnd;
   static constexpr MessageType kChannel = TransferRequest::kType;
   std::uint64_t transfer_id = 0;
 };

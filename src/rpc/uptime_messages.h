@@ -4,19 +4,20 @@
 #include <cstdint>
 #include <string>
 
+#include "rpc/message_types.h"
 #include "rpc/server_context.h"
 
 namespace epochgraph {
 
 struct UptimeRequest {
-  static constexpr MessageType kType = 40;
+  static constexpr MessageType kType = MessageType::kUptimeRequest;
   std::uint64_t requester_id = 0;
   std::uint64_t round = 0;
   Duration send_time{};  // On the requester's clock.
 };
 
 struct UptimeReply {
-  static constexpr MessageType kType = 41;
+  static constexpr MessageType kType = MessageType::kUptimeReply;
   UptimeRequest request;
   std::string boot_id;
   Duration uptime{};

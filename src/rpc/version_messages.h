@@ -5,17 +5,18 @@
 #include <cstdint>
 
 #include "format/cluster_version.h"
+#include "rpc/message_types.h"
 #include "rpc/messenger.h"
 
 namespace epochgraph {
 
 struct VersionRequest {
-  static constexpr MessageType kType = 18;
+  static constexpr MessageType kType = MessageType::kVersionRequest;
   std::uint64_t request_id = 0;
 };
 
 struct VersionReply {
-  static constexpr MessageType kType = 19;
+  static constexpr MessageType kType = MessageType::kVersionReply;
   std::uint64_t request_id = 0;
   ClusterVersion newest_version = 0;
 };

@@ -6,7 +6,7 @@ namespace epochgraph {
 namespace {
 
 struct Number {
-  static constexpr MessageType kType = 1;
+  static constexpr MessageType kType{1};
   int value = 0;
 };
 

@@ -23,7 +23,7 @@ void FragmentWriter::write_fragment(std::string& output) {
   const MessageChannel channel = channel_order_.front();
   channel_order_.pop_front();
   std::deque<QueuedFrame>& queue = queues_.at(channel);
-  append_frame(output, kFragmentMessageType, [&](ByteWriter& writer) {
+  append_frame(output, MessageType::kFragment, [&](ByteWriter& writer) {
     writer.write_fixed(channel);
     for (std::size_t free_bytes = kFragmentBytes; free_bytes > 0 && !queue.empty();) {
       QueuedFrame& frame = queue.front();

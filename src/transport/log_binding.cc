@@ -13,8 +13,8 @@ namespace epochgraph {
 namespace {
 
 // Raft's messages, and PeerUpdate, whose clocks a leader needs for its first entry.
-constexpr MessageType kFirstConsensusType = 20;
-constexpr MessageType kLastConsensusType = 30;
+constexpr MessageType kFirstConsensusType = MessageType::kRaftVoteRequest;
+constexpr MessageType kLastConsensusType = MessageType::kPeerUpdate;
 
 bool are_in_conflict(const LogClaim& first, const LogClaim& second) {
   if (first.log_id && second.log_id) return first.log_id != second.log_id;

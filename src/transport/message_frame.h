@@ -5,17 +5,14 @@
 #include <optional>
 
 #include "base/result.h"
-#include "io/network.h"
+#include "rpc/message_types.h"
 
 namespace epochgraph {
 
-inline constexpr MessageType kHandshakeMessageType = 0;
-inline constexpr MessageType kLogClaimMessageType = 0xfffd;  // From wire version 3 on.
-inline constexpr MessageType kFragmentMessageType = 0xfffe;
 inline constexpr std::size_t kFrameHeaderBytes = sizeof(std::uint32_t) + sizeof(MessageType);
 
 struct MessageFrame {
-  MessageType type = 0;
+  MessageType type{};
   std::string_view payload;
 
   std::size_t get_size() const { return kFrameHeaderBytes + payload.size(); }
@@ -27,7 +24,7 @@ inline bool append_frame(std::string& output, MessageType type,
   const std::size_t frame_offset = output.size();
   ByteWriter writer(output);
   writer.write_fixed(std::uint32_t{0});
-  writer.write_fixed(type);
+  writer.write_fixed(get_wire_number(type));
   write_payload(writer);
   const std::size_t payload_size = output.size() - frame_offset - kFrameHeaderBytes;
   if (payload_size > kMaxMessageBytes) {
@@ -48,7 +45,8 @@ inline Result<std::optional<MessageFrame>> parse_frame(std::string_view input,
     return make_error(ErrorCode::kDataLoss, "a frame of {} bytes exceeds the limit of {}",
                       payload_size, max_payload_bytes);
   }
-  const MessageFrame frame{reader.read_fixed<MessageType>(), reader.read_raw(payload_size)};
+  const MessageFrame frame{MessageType{reader.read_fixed<std::uint16_t>()},
+                           reader.read_raw(payload_size)};
   return reader.is_ok() ? std::optional(frame) : std::nullopt;
 }
 

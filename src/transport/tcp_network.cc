@@ -62,7 +62,7 @@ struct TcpNetwork::Connection final : StreamHandler {
 
   void send_handshake_output() {
     for (const std::string& message : handshake->take_output()) {
-      append_frame(stream->get_output(), kHandshakeMessageType,
+      append_frame(stream->get_output(), MessageType::kHandshake,
                    [&](ByteWriter& writer) { writer.write_raw(message); });
     }
   }
@@ -206,7 +206,7 @@ void TcpNetwork::drop_queued_messages(Peer& peer, MessageType type) {
     peer.pending_frames = {};
     report_loss(peer, fmt::format("a message of type {} exceeds the message size limit, "
                                   "peer_queue_limit_bytes or the available memory",
-                                  type));
+                                  get_message_name(type)));
   });
 }
 
@@ -383,7 +383,7 @@ void TcpNetwork::read_frames(Connection& connection) {
       establish_connection(connection, get_peer(connection.handshake->get_peer()));
       continue;
     }
-    if (frame.type == kLogClaimMessageType) {
+    if (frame.type == MessageType::kLogClaim) {
       const Result<LogClaim> claim = decode_from_string<LogClaim>(frame.payload);
       if (!claim) return fail_connection(connection, "the peer sent a malformed log id");
       connection.claims.peer_claim = *claim;
@@ -399,11 +399,11 @@ void TcpNetwork::read_frames(Connection& connection) {
                      "the cluster was created again"));
     }
     connection.peer->connect_backoff = Duration();
-    if (frame.type == kLogClaimMessageType) continue;
+    if (frame.type == MessageType::kLogClaim) continue;
     const auto deliver_allowed_frame = [&](const MessageFrame& complete) {
       if (allows_message(access, complete.type)) deliver_frame(connection.peer->id, complete);
     };
-    if (frame.type == kFragmentMessageType) {
+    if (frame.type == MessageType::kFragment) {
       const Status status = connection.fragment_reader.read_fragment(
           frame.payload, loop_.get_iteration_time(), deliver_allowed_frame);
       if (!status) return fail_connection(connection, status.get_error().message);
@@ -424,7 +424,7 @@ void TcpNetwork::send_log_claim(Connection& connection) {
   connection.claims.has_claimed_commit = has_committed;
   LogClaim claim = binding_->get_claim();
   claim.has_committed = has_committed;
-  append_frame(connection.stream->get_output(), kLogClaimMessageType,
+  append_frame(connection.stream->get_output(), MessageType::kLogClaim,
                [&](ByteWriter& writer) { encode_value(writer, claim); });
 }
 

@@ -9,7 +9,8 @@ namespace {
 
 using testing::ElementsAre;
 
-constexpr MessageType kType = 7;
+constexpr MessageType kType{7};
+constexpr MessageChannel kChannel = 7;
 
 struct TestServer final : NetworkHandler {
   TestServer(EpollEventLoop& loop, ServerIdentity identity, const NetworkSettings& settings,
@@ -30,7 +31,7 @@ struct TestServer final : NetworkHandler {
   void learn_address(const TestServer& peer) {
     network.set_peer_address(peer.id, peer.network.get_address());
   }
-  void send_text(ServerId peer, std::string_view text, MessageChannel channel = kType) {
+  void send_text(ServerId peer, std::string_view text, MessageChannel channel = kChannel) {
     network.send_message(peer, kType, channel, [&](ByteWriter& writer) { writer.write_raw(text); });
   }
   double get_metric(std::string_view name) const {
@@ -111,7 +112,7 @@ TEST_P(TcpNetworkTest, FailedAllocationForAMessageIsAConnectionLoss) {
   first_->learn_address(*second_);
   first_->send_text(second_->id, "before");
   ASSERT_TRUE(wait_until([&] { return second_->messages.size() == 1; }));
-  first_->network.send_message(second_->id, kType, kType, [](ByteWriter& writer) {
+  first_->network.send_message(second_->id, kType, kChannel, [](ByteWriter& writer) {
     writer.write_raw("incomplete");
     throw std::bad_alloc();
   });
@@ -129,14 +130,14 @@ TEST_P(TcpNetworkTest, LargeMessageDelaysOnlyItsOwnChannel) {
   ASSERT_TRUE(wait_until([&] { return second_->messages.size() == 1; }));
   first_->send_text(second_->id, "before");
   first_->send_text(second_->id, large_text);
-  ASSERT_TRUE(wait_until([&] { return second_->network.is_receiving(first_->id, kType, {}); }));
+  ASSERT_TRUE(wait_until([&] { return second_->network.is_receiving(first_->id, kChannel, {}); }));
   EXPECT_FALSE(second_->network.is_receiving(first_->id, kControlChannel, {}));
   first_->send_text(second_->id, "after");
   first_->send_text(second_->id, "control", kControlChannel);
   ASSERT_TRUE(wait_until([&] { return second_->messages.size() == 5; }));
   EXPECT_TRUE(second_->messages == std::vector<std::string>({"1:connect", "1:before", "1:control",
                                                              "1:" + large_text, "1:after"}));
-  EXPECT_FALSE(second_->network.is_receiving(first_->id, kType, {}));
+  EXPECT_FALSE(second_->network.is_receiving(first_->id, kChannel, {}));
   EXPECT_EQ(first_->network.get_queued_bytes(second_->id), 0);
 }
 
@@ -195,7 +196,7 @@ TEST_P(TcpNetworkTest, WorkerConnectionMovesBetweenLoopsWithoutLosingMessages) {
   const std::string large_text(20 << 20, 'x');
   worker->send_text(first_->id, large_text);
   reader->send_text(kFirstAliasId, large_text);
-  worker->send_text(first_->id, "c", kType + 1);
+  worker->send_text(first_->id, "c", kChannel + 1);
   ASSERT_EQ(wait_for_messages(*reader, 3).size(), 3);
   reader->network.set_connection_router(
       [&](RemoteWorker) -> TcpNetwork& { return first_->network; });

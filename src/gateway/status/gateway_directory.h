@@ -8,11 +8,12 @@
 #include "gateway/freshness/pause_detector.h"
 #include "gateway/status/cluster_status.h"
 #include "gateway/view/cluster_view.h"
+#include "rpc/message_types.h"
 
 namespace epochgraph {
 
 struct ReadinessAnnouncement {
-  static constexpr MessageType kType = 15;
+  static constexpr MessageType kType = MessageType::kReadinessAnnouncement;
   bool is_ready = false;
   bool needs_reply = false;  // The sender has no current announcement of the receiver.
   Epoch closed_epoch;        // Gives all gateways the same one while the sequencers have no quorum.

@@ -7,15 +7,16 @@
 #include <map>
 
 #include "gateway/view/cluster_view.h"
+#include "rpc/message_types.h"
 
 namespace epochgraph {
 
 struct LinkStateRequest {
-  static constexpr MessageType kType = 13;
+  static constexpr MessageType kType = MessageType::kLinkStateRequest;
 };
 
 struct LinkStateReply {
-  static constexpr MessageType kType = 14;
+  static constexpr MessageType kType = MessageType::kLinkStateReply;
   bool is_lossy = false;
 };
 

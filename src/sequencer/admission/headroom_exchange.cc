@@ -2,11 +2,13 @@
 
 #include <algorithm>
 
+#include "rpc/message_types.h"
+
 namespace epochgraph {
 namespace {
 
 struct MemberHeadroom {
-  static constexpr MessageType kType = 39;
+  static constexpr MessageType kType = MessageType::kMemberHeadroom;
   HeadroomReport report;
 };
 

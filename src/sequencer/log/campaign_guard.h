@@ -15,6 +15,7 @@
 #include <vector>
 
 #include "raft/member.h"
+#include "rpc/message_types.h"
 #include "rpc/position_message.h"
 #include "sequencer/log/epoch_history.h"
 #include "sequencer/log/replica_census.h"
@@ -25,12 +26,10 @@ namespace epochgraph {
 // From a member without a leader to the other voters, from cluster version 3 on. A storage server
 // may not know them, and one that waits for memory reports to a single member.
 struct ForwardedProgress {
-  static constexpr MessageType kType = 32;
+  static constexpr MessageType kType = MessageType::kForwardedProgress;
   ServerId server;
   ProgressReport report;
 };
-
-static_assert(ForwardedPosition::kChannel == ForwardedProgress::kType);
 
 class CampaignGuard {
  public:

@@ -7,6 +7,7 @@
 #include <optional>
 #include <vector>
 
+#include "rpc/message_types.h"
 #include "rpc/server_context.h"
 #include "sequencer/clock/epoch_clock.h"
 #include "sequencer/clock/member_clock.h"
@@ -21,7 +22,7 @@ struct PeerClock {
 };
 
 struct PeerUpdate {
-  static constexpr MessageType kType = 30;
+  static constexpr MessageType kType = MessageType::kPeerUpdate;
   // For a receiver whose log does not yet name the sender. Empty if the sender's does not either.
   std::string address;
   PeerClock clock;
@@ -32,7 +33,7 @@ struct PeerUpdate {
 };
 
 struct ForwardedStatistics {
-  static constexpr MessageType kType = 31;
+  static constexpr MessageType kType = MessageType::kForwardedStatistics;
   ServerId server;
   ReplicaStatistics statistics;
 };

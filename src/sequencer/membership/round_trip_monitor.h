@@ -7,19 +7,20 @@
 #include <optional>
 #include <vector>
 
+#include "rpc/message_types.h"
 #include "rpc/server_context.h"
 
 namespace epochgraph {
 
 // From cluster version 3 on.
 struct MemberPing {
-  static constexpr MessageType kType = 46;
+  static constexpr MessageType kType = MessageType::kMemberPing;
   Duration send_time{};
   std::optional<Duration> majority_round_trip;  // The sender's, in its last window.
 };
 
 struct MemberPong {
-  static constexpr MessageType kType = 47;
+  static constexpr MessageType kType = MessageType::kMemberPong;
   Duration send_time{};  // Of the ping.
 };
 
