@@ -68,7 +68,7 @@ void StoredCatalog::encode(ByteWriter& writer) const {
   if (version < 4) return;
   encode_values(writer, load, has_suppressions, merging_node);
   schema.encode_version4_fields(writer);
-  encode_values(writer, are_new_deadlines_relative, confirmed_gap_ms);
+  encode_values(writer, pending_gap_ms, confirmed_gap_ms);
 }
 
 void StoredCatalog::decode(ByteReader& reader) {
@@ -81,7 +81,7 @@ void StoredCatalog::decode(ByteReader& reader) {
   if (version < 4) return;
   decode_values(reader, load, has_suppressions, merging_node);
   schema.decode_version4_fields(reader);
-  decode_values(reader, are_new_deadlines_relative, confirmed_gap_ms);
+  decode_values(reader, pending_gap_ms, confirmed_gap_ms);
 }
 
 }  // namespace epochgraph::format

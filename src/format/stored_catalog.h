@@ -137,7 +137,7 @@ struct StoredCatalog {
   std::optional<StoredLoad> load;                             // Since version 4.
   bool has_suppressions = false;                              // Since version 4.
   std::optional<StoredNodeKey> merging_node;                  // Since version 4.
-  bool are_new_deadlines_relative = false;                    // Since version 4.
+  std::int64_t pending_gap_ms = 0;                            // Since version 4.
   std::int64_t confirmed_gap_ms = 0;                          // Since version 4.
 
   void encode(ByteWriter& writer) const;

@@ -20,9 +20,12 @@ std::vector<Suppression> Snapshot::read_suppressions(LabelId label, std::size_t 
   replicated.read_shard({label, kSuppressionProperty}, shard_index, state_->epoch, entries);
   std::vector<Suppression> suppressions;
   const SuppressionTime time{state_->timestamp, state_->catalog->confirmed_gap_ms};
+  // A restored cluster starts at its clocks' time, which has the effect of a confirmation.
+  const SuppressionTime restored_time{time.timestamp,
+                                      time.confirmed_gap_ms + state_->catalog->pending_gap_ms};
   for (const auto& [key, deadline] : entries) {
     if (time.precedes_deadline(deadline.bits))
-      suppressions.push_back({time.resolve_deadline(deadline.bits), key});
+      suppressions.push_back({restored_time.resolve_deadline(deadline.bits), key});
   }
   return suppressions;
 }

@@ -76,9 +76,10 @@ struct Catalog {
   bool has_suppressions = false;
   // A split node whose owner also collects its halves of all its edges. No read sees those yet.
   std::optional<NodeKey> merging_node;
-  // True while `has_suppressions` holds and epoch time is unconfirmed. See SuppressionTime.
-  bool are_new_deadlines_relative = false;
-  // The sum of the steps of epoch time that ended those periods.
+  // While `has_suppressions` holds and epoch time lags most sequencers' clocks: an upper bound of
+  // that gap, within 2 s. Otherwise 0. See SuppressionTime.
+  std::int64_t pending_gap_ms = 0;
+  // The sum of the steps of epoch time that closed such gaps.
   std::int64_t confirmed_gap_ms = 0;
 
   std::uint32_t get_partition_count() const {

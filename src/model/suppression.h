@@ -41,8 +41,8 @@ struct Suppression {
   auto operator<=>(const Suppression&) const = default;
 };
 
-// The time of an epoch, as it applies to stored deadlines. A delete at an unconfirmed time stores a
-// *relative* deadline, which each confirmation postpones by its step of epoch time.
+// The time of an epoch, as it applies to stored deadlines. While epoch time lags the clocks, a
+// delete stores a *relative* deadline, which each step that closes such a gap postpones.
 struct SuppressionTime {
   // Puts relative deadlines below kMinTimestampMs, and keeps their order.
   static constexpr std::int64_t kRelativeBias = -(std::int64_t{1} << 52);

@@ -5,6 +5,8 @@ import time
 from collections.abc import Callable
 from pathlib import Path
 
+import pytest
+
 from clients.test_bolt_protocol import BEGIN, DISCARD, RUN, BoltConnection
 from harness.client import wait_until
 from harness.cluster import Cluster, run_command
@@ -28,6 +30,19 @@ SCHEMA = {
 
 def get_time_ms(offset_s: int = 0) -> int:
     return int((time.time() + offset_s) * 1000)
+
+
+def reboot_sequencers(cluster: Cluster, directory: Path, clock_offset_s: int) -> NodeClocks:
+    sequencers = cluster.get_nodes("sequencer")
+    cluster.signal_nodes([node["id"] for node in sequencers], signal.SIGKILL)
+    for node in sequencers:
+        (Path(node["data_dir"]) / "sequencer/clock").unlink()
+    clocks = NodeClocks(directory / "clocks")
+    clocks.set_offset("host", clock_offset_s)
+    run_command(
+        "cluster", "start", "--dir", cluster.directory, env=clocks.build_environment("host")
+    )
+    return clocks
 
 
 def test_step_has_no_effect_until_it_is_confirmed(start_cluster, tmp_path: Path) -> None:
@@ -72,15 +87,7 @@ def test_wrong_clocks_after_a_reboot_expire_nothing(start_cluster, tmp_path: Pat
     client = cluster.create_client()
     client.put_schema(SCHEMA)
     client.append_events([upsert_edge("E", ("A", 1), ("A", 2), at=get_time_ms())])
-    sequencers = cluster.get_nodes("sequencer")
-    cluster.signal_nodes([node["id"] for node in sequencers], signal.SIGKILL)
-    for node in sequencers:
-        (Path(node["data_dir"]) / "sequencer/clock").unlink()
-    clocks = NodeClocks(tmp_path / "clocks")
-    clocks.set_offset("host", YEAR_S)
-    run_command(
-        "cluster", "start", "--dir", cluster.directory, env=clocks.build_environment("host")
-    )
+    clocks = reboot_sequencers(cluster, tmp_path, YEAR_S)
     cluster.wait_until_healthy()
 
     epoch = client.append_events([{"op": "noop"}])["epoch"]
@@ -119,15 +126,7 @@ def test_queries_follow_clocks_that_are_hours_ahead_and_their_correction(
     client = cluster.create_client()
     client.put_schema(SCHEMA)
     client.append_events([upsert_edge("E", ("A", 1), ("A", 2), at=get_time_ms(-23 * HOUR_S))])
-    sequencers = cluster.get_nodes("sequencer")
-    cluster.signal_nodes([node["id"] for node in sequencers], signal.SIGKILL)
-    for node in sequencers:
-        (Path(node["data_dir"]) / "sequencer/clock").unlink()
-    clocks = NodeClocks(tmp_path / "clocks")
-    clocks.set_offset("host", 2 * HOUR_S)
-    run_command(
-        "cluster", "start", "--dir", cluster.directory, env=clocks.build_environment("host")
-    )
+    clocks = reboot_sequencers(cluster, tmp_path, 2 * HOUR_S)
     cluster.wait_until_healthy()
 
     start_ms = get_time_ms(2 * HOUR_S)
@@ -157,15 +156,7 @@ def test_suppression_from_an_unconfirmed_time_outlasts_the_confirmation(
     cluster = start_cluster(partitions=1, replicas=1)
     client = cluster.create_client()
     client.put_schema(SCHEMA)
-    sequencers = cluster.get_nodes("sequencer")
-    cluster.signal_nodes([node["id"] for node in sequencers], signal.SIGKILL)
-    for node in sequencers:
-        (Path(node["data_dir"]) / "sequencer/clock").unlink()
-    clocks = NodeClocks(tmp_path / "clocks")
-    clocks.set_offset("host", 2 * HOUR_S)
-    run_command(
-        "cluster", "start", "--dir", cluster.directory, env=clocks.build_environment("host")
-    )
+    reboot_sequencers(cluster, tmp_path, 2 * HOUR_S)
     cluster.wait_until_healthy()
     client.append_events([{**delete_node(("A", 1)), "suppress_for": "PT1H"}])
 
@@ -186,21 +177,45 @@ def test_suppression_from_an_unconfirmed_time_outlasts_the_confirmation(
     assert client.fetch_rows("MATCH (a:A) RETURN a.id") == [[2]]
 
 
+@pytest.mark.parametrize("gap_hours, is_recovery", [(2, False), (8, True)])
+def test_suppression_outlasts_a_backup_at_an_unconfirmed_time(
+    start_cluster: Callable[..., Cluster],
+    tmp_path: Path,
+    monkeypatch: pytest.MonkeyPatch,
+    gap_hours: int,
+    is_recovery: bool,
+) -> None:
+    cluster = start_cluster(partitions=1, replicas=1)
+    client = cluster.create_client()
+    client.put_schema(SCHEMA)
+    client.append_events([{**delete_node(("A", 1)), "suppress_for": "PT1H"}])
+    clocks = reboot_sequencers(cluster, tmp_path, gap_hours * HOUR_S)
+    cluster.wait_until_healthy()
+    client.append_events([{**delete_node(("A", 2)), "suppress_for": "PT1H"}])
+    if is_recovery:
+        nodes = cluster.get_nodes("sequencer") + cluster.get_nodes("storage")
+        cluster.signal_nodes([node["id"] for node in nodes], signal.SIGKILL)
+        source = ["recover", *(node["data_dir"] for node in nodes)]
+    else:
+        source = ["--url", cluster.get_url()]
+    run_command("backup", *source, "--to", tmp_path / "backup")
+
+    for name, value in clocks.build_environment("host").items():
+        monkeypatch.setenv(name, str(value))
+    target = start_cluster(partitions=1, replicas=1, sequencers=1)
+    run_command("restore", "--url", target.get_url(), "--from", tmp_path / "backup")
+    client = target.create_client()
+    client.append_events([upsert_node(("A", 1)), upsert_node(("A", 2))])
+    assert client.fetch_rows("MATCH (a:A) RETURN a.id") == [[1]]
+
+
 def test_epoch_time_far_ahead_of_the_clocks_drops_no_new_edge(
     start_cluster, tmp_path: Path
 ) -> None:
     cluster = start_cluster(partitions=1, replicas=1)
     client = cluster.create_client()
     client.put_schema(SCHEMA)
-    sequencers = cluster.get_nodes("sequencer")
-    cluster.signal_nodes([node["id"] for node in sequencers], signal.SIGKILL)
-    for node in sequencers:
-        (Path(node["data_dir"]) / "sequencer/clock").unlink()
-    clocks = NodeClocks(tmp_path / "clocks")
-    clocks.set_offset("host", -YEAR_S)
-    run_command(
-        "cluster", "start", "--dir", cluster.directory, env=clocks.build_environment("host")
-    )
+    reboot_sequencers(cluster, tmp_path, -YEAR_S)
     wait_until(lambda: "unconfirmed" in str(client.get_status()["problems"]), "unconfirmed time")
     edge = upsert_edge("E", ("A", 1), ("A", 2), at=get_time_ms(-YEAR_S))
     error = client.post_events("s", [edge], 1).body["error"]

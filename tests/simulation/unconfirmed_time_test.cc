@@ -144,6 +144,8 @@ TEST_F(UnconfirmedTimeTest, QueriesAndIngestionResumeAfterEachPowerCut) {
 
 class SuppressionTimeTest : public UnconfirmedTimeTest, public testing::WithParamInterface<bool> {
  protected:
+  Duration clock_error_{};
+
   std::string format_node_event(int id, std::string_view fields) {
     return fmt::format(R"({{"seq": {}, "label": "A", "id": {}, {}}})", ++last_seq, id, fields);
   }
@@ -157,7 +159,7 @@ class SuppressionTimeTest : public UnconfirmedTimeTest, public testing::WithPara
         get_or_throw(wait_for_result<Result<StreamProgress>>([&](auto callback) {
           get_gateway().ingest_events({"s", body, IngestWait::kAcknowledged, 10s}, callback);
         }));
-    const Epoch epoch = check_reads().epoch;
+    const Epoch epoch = check_reads(clock_error_).epoch;
     const bool is_absent =
         fetch_integer(fmt::format("MATCH (a:A {{id: {}}}) RETURN count(a)", id), epoch) == 0;
     EXPECT_EQ(progress.suppressed_count, is_absent ? 1U : 0U);
@@ -194,7 +196,24 @@ TEST_P(SuppressionTimeTest, ConfirmationShortensNoSuppressionFromAfterThePowerCu
   for (const int id : {-11, -12}) EXPECT_TRUE(is_upsert_suppressed(id)) << id;
 }
 
-INSTANTIATE_TEST_SUITE_P(WithRestart, SuppressionTimeTest, testing::Bool());
+TEST_P(SuppressionTimeTest, StepOfRunningClocksShortensNoLaterSuppression) {
+  // The members adopt the smaller step by themselves after 30 s.
+  const Duration step = GetParam() ? Duration(2h) : Duration(50s);
+  suppress_node(-10, "PT3H");
+  clock_error_ = step;
+  set_clock_error(step);
+  run_for(1s);
+  for (const int id : {-10, -11}) suppress_node(id, "PT60S");
+  if (GetParam()) submit_command(ConfirmTime{get_true_time() + step / 1ms});
+  run_for(55s);
+  EXPECT_EQ(check_reads(step).time_offset_ms, 0);
+  EXPECT_TRUE(is_upsert_suppressed(-11));
+  run_for(7s);
+  EXPECT_FALSE(is_upsert_suppressed(-11));
+  EXPECT_TRUE(is_upsert_suppressed(-10));
+}
+
+INSTANTIATE_TEST_SUITE_P(Variants, SuppressionTimeTest, testing::Bool());
 
 TEST_F(UnconfirmedTimeTest, LongerGapFailsOnlyQueriesThatReadTheTime) {
   cut_power(7h);

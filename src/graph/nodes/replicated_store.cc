@@ -221,12 +221,12 @@ void ReplicatedStore::add_suppression(const Record& record, const SuppressionTim
                                       WorkBudget& budget) {
   auto [deadline, key] = read_suppression(record, time.timestamp);
   const bool is_relative =
-      catalog_->are_new_deadlines_relative && record.operation == Operation::kDeleteNode;
+      catalog_->pending_gap_ms > 0 && record.operation == Operation::kDeleteNode;
   const ReplicatedColumn& column = ensure_column({key.label, kSuppressionProperty});
   if (const Scalar stored = column.get_value(key, open_epoch_); !stored.is_null()) {
     const TimestampMs old_deadline = time.resolve_deadline(stored.bits);
     // A confirmation could move a relative deadline past `old_deadline`.
-    if (old_deadline >= deadline && !is_relative) return;
+    if (old_deadline >= deadline + (is_relative ? catalog_->pending_gap_ms : 0)) return;
     deadline = std::max(deadline, old_deadline);
     suppressions_.erase({stored.bits, key});
   }

@@ -39,6 +39,8 @@ class EpochClock {
   MonotonicTime get_min_seal_time() const { return min_seal_time_; }
   // That of the last timestamp that advance_timestamp returned.
   const TimeState& get_state() const { return state_; }
+  // The wall clocks minus that timestamp.
+  std::int64_t get_gap_ms() const { return -lead_ms_; }
   // For an unconfirmed time. Fails if it is so far ahead of the clocks that an edge of the present
   // would expire before they have caught up.
   Status check_edge_lifetimes(const Schema& schema) const;

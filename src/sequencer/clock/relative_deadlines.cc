@@ -6,14 +6,19 @@
 
 namespace epochgraph {
 
-std::optional<Catalog> adapt_catalog_to_time(const Catalog& catalog, const TimeState& state,
+std::optional<Catalog> adapt_catalog_to_time(const Catalog& catalog, std::int64_t gap_ms,
                                              std::int64_t step_ms) {
-  if (!catalog.has_suppressions || catalog.are_new_deadlines_relative == state.is_unconfirmed)
-    return std::nullopt;
+  const std::int64_t pending_ms = catalog.pending_gap_ms;
+  // The margins keep the jitter of `gap_ms` from changing the catalog.
+  const bool is_current = pending_ms == 0
+                              ? gap_ms <= kMaxHealthySkewMs
+                              : gap_ms <= pending_ms && gap_ms >= pending_ms - kMaxHealthySkewMs;
+  if (!catalog.has_suppressions || is_current) return std::nullopt;
   Catalog adapted = catalog;
-  adapted.are_new_deadlines_relative = state.is_unconfirmed;
-  // A correction of the clocks ends the gap without a step.
-  if (!state.is_unconfirmed && step_ms > kMaxHealthySkewMs) adapted.confirmed_gap_ms += step_ms;
+  adapted.pending_gap_ms = gap_ms > kMaxHealthySkewMs ? gap_ms + kClockToleranceMs : 0;
+  // After a correction of the clocks, `step_ms` is only the interval between two epochs.
+  if (adapted.pending_gap_ms < pending_ms)
+    adapted.confirmed_gap_ms += std::min(step_ms, pending_ms);
   return adapted;
 }
 

@@ -8,9 +8,9 @@
 
 namespace epochgraph {
 
-// Returns the catalog of an epoch that has `state` and advances epoch time by `step_ms`, if it
-// differs from `catalog`.
-std::optional<Catalog> adapt_catalog_to_time(const Catalog& catalog, const TimeState& state,
+// Returns the catalog of an epoch that advances epoch time by `step_ms` and then lags the clocks by
+// `gap_ms`, if it differs from `catalog`.
+std::optional<Catalog> adapt_catalog_to_time(const Catalog& catalog, std::int64_t gap_ms,
                                              std::int64_t step_ms);
 
 // Returns `group` with no verified time after `max_time`.

@@ -320,14 +320,14 @@ TimestampMs Leader::advance_time(const GroupTime& group, MonotonicTime now) {
   const TimeState previous = read_time_state(metadata_);
   const TimestampMs previous_timestamp = clock_.get_timestamp();
   // The catalog records the step of a confirmation, and only a ready leader can change it.
-  const bool defers_step = !is_ready() && history.get_catalog().are_new_deadlines_relative;
+  const bool defers_step = !is_ready() && history.get_catalog().pending_gap_ms > 0;
   const TimestampMs timestamp =
       clock_.advance_timestamp(defers_step ? limit_group_time(group, previous_timestamp) : group,
                                open_.min_timestamp, now, previous);
   TimeState next = clock_.get_state();
   if (is_ready()) {
-    if (auto catalog =
-            adapt_catalog_to_time(get_open_catalog(), next, timestamp - previous_timestamp))
+    if (auto catalog = adapt_catalog_to_time(get_open_catalog(), clock_.get_gap_ms(),
+                                             timestamp - previous_timestamp))
       open_.catalog = std::move(catalog);
   }
   if (get_log_version() < kFourthClusterVersion) next = {.is_unconfirmed = next.is_unconfirmed};

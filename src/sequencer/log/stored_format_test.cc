@@ -37,7 +37,7 @@ constexpr std::string_view kVersion4Catalog =
     "071009010a01016a010b0c01010172"
     "010105000000000000000600000007000000000000040102000000000000000001000000017008"
     "000101010001440900"
-    "0114";
+    "0214";
 
 // Neighboring fields of one type have different values, so that swapping them changes the bytes.
 Catalog make_catalog(ClusterVersion cluster_version) {
@@ -144,7 +144,7 @@ TEST(StoredFormatTest, Version4CatalogIsUnchanged) {
                   .has_replaced_schema = true,
                   .record_streams = {"r"}};
   catalog.has_suppressions = true;
-  catalog.are_new_deadlines_relative = true;
+  catalog.pending_gap_ms = 1;
   catalog.confirmed_gap_ms = 10;
   catalog.merging_node = catalog.split_nodes[0].key;
   EXPECT_EQ(absl::BytesToHexString(encode_to_string(catalog)), kVersion4Catalog);
