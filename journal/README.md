@@ -125,7 +125,9 @@ figures are those of the commits that they describe; [docs/](../docs) has the cu
 - [Benchmark runs of version 0.1.0](design/runs-0.1.0.md)
 - [Benchmark runs of version 0.2.0](design/runs-0.2.0.md)
 - [Schema changes that delete data](design/schema-changes.md)
-- [Intervals and queue bounds of the sequencers](design/sequencer-parameters.md)
+- [Intervals, queue bounds and rules of the sequencers](design/sequencer-parameters.md)
+- [Charges and thresholds of the throttle](design/resource-parameters.md)
+- [Thresholds and corner cases of the client interfaces](design/interface-parameters.md)
 - [Import, restore and backup by several processes](design/sharded-tools.md)
 - [Comparing a property that has several types](design/single-type-comparisons.md)
 - [Thresholds of the storage engine and its checkpoints](design/storage-parameters.md)
@@ -143,8 +145,8 @@ figures are those of the commits that they describe; [docs/](../docs) has the cu
 
 ## Bugs
 
-One entry for each bug of 0.2.0, and for each that a fix caused: who found it, its cause, the fix and its test. The README lists the
-[open ones](../README.md#known-issues).
+One entry for each bug of 0.2.0, and for each that a fix caused: who found it, its cause, the fix and its test. The manual lists the
+[open ones](../docs/known-issues.md).
 
 - [LOSS-1: one host's disk held two sequencers](bugs/LOSS-1-quorum-of-failure-domains.md)
 - [LOSS-2: a starting gateway acknowledged events during a restore](bugs/LOSS-2-events-during-restore.md)

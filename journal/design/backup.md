@@ -98,3 +98,75 @@ the variants as alternating phases. p99 is the median of the one-second values.
 The guess was wrong: the client's placement changes nothing, and the 24 ms did not recur in nine
 backups, so its cause is unknown. Twelve threads are 2.6 times as fast for about 0.6 ms more p99, and
 each node's share stays limited. They are now the default, which also shortens the lease.
+
+## Restore and recovery at cluster version 4
+
+The graph is a [bulk load](../../docs/import.md#bulk-load), whose stream is named `epochgraph-restore-HASH`. That prefix is reserved,
+and positions, the status's streams and backups omit it. Suppressed ids follow through the log. The size limits of events do
+not apply. Edges whose TTL has passed since the backup are absent.
+
+Below [cluster version](../../docs/formats.md) 4, the graph goes through the log, and such a restore also resumes there after an upgrade.
+It cannot be divided, or aborted once it has loaded data. It refuses a cluster with another schema, even one that differs only
+in the order of its declarations, and a backup that uses a feature of version 4.
+
+Before it loads anything, `restore` raises the epoch number to the current time in microseconds plus 2^44, so a
+later restore has higher epochs. If that time contradicts the backup, it goes at least 2^40 above the backup's
+epoch. No epoch with data repeats a number of the old cluster or of another restore.
+
+The command opens the directories as a node's start does, so it needs write access. It needs the memory of one partition, and
+skips corrupt files with a warning. It takes each partition from its newest replica, up to the first epoch whose changes
+a partition is known to lack. A request that was not acknowledged is absent or whole. Before [cluster version](../../docs/formats.md) 3 it may be partly present until it is sent again.
+
+| Refusal | Remedy |
+| --- | --- |
+| A replica is missing, lacks an intact WAL, or lacks the checkpoint of a committed bulk load | Add its directory, or pass `--missing NODE`. The backup is then complete unless another disk is old. It is marked as possibly incomplete, which `verify` and `restore` print. |
+| That holds for a majority of a partition's replicas, a partition lacks a closed epoch or ends before the retention period, or no file has the completion of a restore | Add the missing directories. `--allow-loss` continues without them and marks the backup; acknowledged events may then be missing. |
+| A partition has no replica, or ends before another's checkpoint | Add the missing directories, or use an older backup. |
+| The directories are of two clusters or two histories | Pass those of one. |
+| No later directory has the last epoch of a directory | An old disk then looks like one of another cluster, or of a copy of this one that ran on. Omit those. If all are disks of the failed cluster, pass `--assume-one-history`. |
+| A storage node has the file `diverged` | Omit it. If it stopped because a sequencer with an old disk led, it has the acknowledged events: remove the file. |
+
+Only newer files reveal that a replica is old. If a majority of a partition's replicas is on old disks, acknowledged events can be missing
+without a refusal; compare the printed epoch time with that of the failure. With a `retention_ms` below
+4 s, the command may refuse intact directories of nodes that stopped together with the sequencers.
+
+The streams, the sources, the epochs lost in earlier restores, and whether a restore was incomplete come from the newest committed state in the
+sequencers' directories, or are empty. The replicas' WALs, which reach back at least `retention_ms`, add the later changes:
+
+| [Cluster version](../../docs/formats.md) | A WAL has, for each epoch |
+| --- | --- |
+| 3 | The `seq` and hash of each producer's last event |
+| 4 | Also each stream's sum, the positions of bulk loads, and Kafka offsets with their anchors and topics |
+
+A position is proven if the WALs have every epoch after it, so all are if the WALs reach back to the sequencers' state. Only trailing
+`noop` events and messages without events may be missing.
+
+| Writer | How it continues |
+| --- | --- |
+| A producer whose position is in a WAL | After that position. The last event and the whole prefix can be [compared](../../docs/http-api.md#replays); any other replay gets `SEQUENCE_CONFLICT` with the position. |
+| A producer with a higher `--position` | After that `seq`. Only the first event can be compared, so `ingest` needs `--resume`. |
+| A Kafka source | At its offsets, once it is resumed. Repeat the changes of its definition since the sequencers' state. |
+| A Kafka source that the command does not list | Create it again under its name; it continues at the recovered offsets. The cluster cannot tell a source without them from a new one, so it refuses a first `"latest"` on a topic with messages, and so do clusters restored from its backups. The error has the end offsets, which a new source can pass in `start`. |
+| `import` | As before if all positions are proven. Otherwise after `--positions-complete`, and with `--force`, because the added stream `recovered-epoch-N` stands for the unknown writers. For the same reason, `--id-from` needs [`--new-rows`](../../docs/import.md#edge-ids). |
+
+| File | Contents |
+| --- | --- |
+| `manifest` | Epoch, timestamp, schema, streams with the hashes of their events, sources and their metadata, epochs lost in earlier restores, the streams' epoch after a recovery, and each file's entry count and hash |
+| `partition-N.nodes`, `partition-N.edges` | LZ4-compressed pages of records, as in `src/model/export_format.h` |
+| `snapshot`, `shard-I` | Replace `manifest` in a backup by several processes: the manifest without its files, and each shard's files |
+| `backup.lock` | Empty. Shards leave it behind, and a restore ignores it. |
+
+All are [chunk files](stored-formats.md#containers) with a format version. They are not encrypted. A manifest has the oldest version
+that holds the backup's contents, so the commands of an older release refuse only what they cannot restore.
+
+| Route | Effect |
+| --- | --- |
+| `POST /v1/backup/lease` with `{"lease_id", "epoch", "partitions"}` | Keeps the epoch readable in those partitions for 30 s |
+| `POST /v1/backup/export?epoch=T&partition=P` | Returns one binary page and the cursor of the next |
+| `POST /v1/backup/streams` | Returns one binary page of the streams' states, from the leader's newest epoch |
+| `GET`, `PUT`, `DELETE /v1/restore` | Reads the state of the restore, begins one, or cancels one that has loaded nothing. A `DELETE` with the body `STREAM/FIRST_EPOCH` cancels one run, and one without a body cancels all. |
+| `/v1/restore/load` | The routes of a [bulk load](../../docs/http-api.md), for the restore's stream |
+| `POST /v1/restore/records` | Loads suppressed ids, or upserts below cluster version 4 |
+| `POST /v1/restore/positions` | Raises the epoch number and installs streams' states |
+| `POST /v1/restore/sources` | Installs the metadata of Kafka sources |
+| `POST /v1/restore/completion` | Creates the sources, then makes the cluster readable |

@@ -64,3 +64,59 @@ peer although it had all runs. The empty replica now stays until it is replaced.
   files fall in that time; the cause was not isolated.
 
 The measurements above are of commit 25a88fa. [bulk-load-invariants.md](bulk-load-invariants.md) has the later changes.
+
+## Steps, limits and routes at cluster version 4
+
+A load needs [cluster version](../../docs/formats.md#the-cluster-version) 4, and a cluster without streams, Kafka
+sources or an earlier load. Otherwise its first request fails with `INVALID_REQUEST` and the field
+`bulk_load_refused`.
+
+A **run** is a numbered sequence of upserts. A **share** is the set of runs of one loader process.
+
+| Step | Phase in the status | What happens |
+| --- | --- | --- |
+| Begin | `receiving` | The catalog records the load's stream name and its number of shares, at most 1,024. |
+| Run | `receiving` | A gateway validates the run, splits it by partition, and sends it to the replicas. It replies once a majority of every partition has it on disk. |
+| Share | `receiving` | A loader states the count and the checksums of its runs. It may name a stream whose position the commit sets to 1. The last share seals the load. |
+| Build | `building` | Each replica fetches missing runs from its peers, builds its partition in memory, and reports the graph's hash. |
+| Commit | `committing` | Once a majority of every partition has equal hashes, the log records them, and sets the stream's position to the row count. |
+| Install | `committed` | Each replica writes a checkpoint and removes its runs. A replica without runs copies a peer. The epoch closes like any other. |
+
+Every request is idempotent and may go to any gateway. Rows count as saved only in the phase `committed`.
+
+The load of a restore carries the backup's schema. Runs and builds use it, and it replaces the cluster's in the commit epoch.
+The leader then refuses every batch that a gateway encoded under an earlier catalog, with `UNAVAILABLE`.
+
+| Request | Outcome |
+| --- | --- |
+| Queries, events, `/readyz` | `UNAVAILABLE`, with the field `loading_since_epoch` |
+| A schema change, a new Kafka source | `UNAVAILABLE` |
+| Another load or restore | `INVALID_REQUEST` |
+| Replica moves | They wait until the load ends. |
+
+Hubs are loaded unsplit, and are split after later updates. If the loaded values exceed
+`max_replicated_index_bytes`, the largest indexes become partition-local.
+
+| Condition | Effect |
+| --- | --- |
+| A storage server has less than half of its [memory reserve](../../docs/resource-limits.md) left | It stores no run and stops its builds, which it repeats every 5 s. Without a majority, the request fails with `LIMIT_EXCEEDED`. After the commit, a build has the limits of a restart, and may leave out the indexes. |
+| The runs, or the checkpoints that replace them, do not fit beside the disk reserve | Without a majority, the run or the commit fails with `LIMIT_EXCEEDED`. A server needs room for its runs or its graphs, whichever are larger, and for one more partition. |
+| A gateway or the retained catalogs are short of memory | `THROTTLED` |
+| Epoch time is [ahead of the sequencers' clocks](../../docs/sequencer.md#time), and the schema has a `ttl` | The load is neither begun, sealed nor committed (`UNAVAILABLE`), since its edges would expire early. |
+| A majority of a partition loses its disks before the commit | The commit fails with `SEQUENCE_CONFLICT`. Send the runs again, or abort. |
+| No run, share or commit request for half of `erasure_delay_ms`, 12 hours by default | The leader aborts the load, and the replicas remove its runs. Downtime of the cluster counts. |
+| A replica lacks memory or disk space after the commit | It keeps its runs, which may become the last copy, until it has installed them or its node is drained. The status names the node. |
+
+The routes under `/v1/load` need the role `ingest`. The same routes under `/v1/restore/load` need `admin`, and serve
+the load of a restore that has begun. Only that load can set the position of a stream named `SOURCE/PARTITION`.
+The bodies are binary; `src/gateway/load/load_types.h` declares them.
+
+| Request | Body | Reply |
+| --- | --- | --- |
+| `PUT /v1/load` | `LoadRequest` | `LoadStatus` |
+| `POST /v1/load/runs` | `LoadRun` | `{}` |
+| `GET /v1/load/runs` | | The runs that need not be sent again |
+| `POST /v1/load/shares` | `LoadShare` | `{}` |
+| `POST /v1/load/commit` | `LoadCommit`, with up to 4,096 further stream positions | `LoadStatus`. Repeat it until the phase is `committed`. |
+| `GET /v1/load` | | `LoadStatus` |
+| `DELETE /v1/load` | | `{}`, once the load is aborted |

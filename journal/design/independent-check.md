@@ -516,3 +516,37 @@ twice a `max_log_bytes` of 64 or 256 MiB.
 
 - Hop forwarding under concurrent load or between machines. The histories do not assert that it occurs.
 - Lists above 200,000 edges, and so the fallbacks at 262,144 changes and at 524,288 edges of a distinct count.
+
+## Options and scenarios
+
+| Option | Effect |
+| --- | --- |
+| `--scenarios` | A list of those below; by default all that the other options allow |
+| `--generated-layout` | The roles, failure domains and credentials that `config generate` plans for three hosts |
+| `--recreate` | The cluster is created again from its configuration. A backup is restored into it while the clients run and all nodes are killed twice. |
+| `--bulk-loads` | Begins with an import by three processes, and ends with a divided backup and its restore into another partition count, while processes and nodes are killed. Every reply must show none or all rows of a load. |
+| `--tls` | TLS on every link, and tokens. Some requests have a missing, unknown, revoked or insufficient token. |
+| `--file-system ext4` | Each node's data is on a loop device instead of a tmpfs, which allows power losses and failing disks. |
+| `--real-kafka` | Apache Kafka instead of a mock cluster; run `scripts/test-peers` first |
+| `--separate-clocks` | Each node has its own wall clock and monotonic clock. |
+| `--sequencers`, `--storage-nodes`, `--colocate-gateways`, `--set NAME=VALUE` | The cluster; it has 6 partitions and 3 gateways |
+| `--bulk-request-size`, `--client-delay-ms`, `--readers` | The load. With `--bulk-request-size 20000 --set max_unclosed_bytes=4000000`, ingestion is throttled. That also stops the Kafka source during `paused_partition`, whose check for fresh reads then fails; omit that scenario. |
+| `--slack-ms`, `--skip-timing` | The allowance past a deadline (50 ms, judged by the kernel's receive timestamp), or no checks of deadlines and freshness |
+| `--check-only` | Checks the existing history in the directory |
+
+| Scenario | Faults |
+| --- | --- |
+| `overlap` | Up to 6 nodes at once are killed, paused or cut off, lose power, or get an old, empty, full, failing or corrupt disk. |
+| `paused_partition`, `minority` | All replicas of a partition are paused; the leader, a gateway and a storage node are cut off. |
+| `restart_all`, `restart_without_partition`, `rolling_restart` | SIGKILL for all nodes, of which one partition's may return late; SIGTERM for one at a time |
+| `host_faults` | Each fault hits all nodes of a host. One host loses its disk while another is down. |
+| `survivors` | One node of each role starts on its directory from before `--recreate`. |
+| `power_loss` | All nodes, all sequencers or all storage nodes lose the writes that they have not synced. |
+| `corruption` | Files of a sequencer and of two replicas get a flipped bit, a zeroed page or another file's contents, or are truncated or deleted. |
+| `wrong_clocks` | The clocks of one sequencer and of all other roles jump by 3 s to 10 years, during `overlap`. |
+| `replace_storage`, `replace_sequencer`, `replace_gateway`, `rebalance` | [Membership changes](../../docs/membership.md) of live and dead nodes, with faults while replicas move |
+| `brief_clock_steps` | All clocks step for a few seconds, also while the sequencers restart. |
+| `memory_limit`, `disk_limit`, `full_disks` | Memory or disk space runs short, and returns. |
+| `slow_links`, `packet_loss`, `broker_restart` | Links are capped or lose packets; a Kafka broker restarts. |
+| `token_rotation`, `secret_rotation` | The procedures of [security.md](../../docs/security.md) |
+| `query_overload`, `healthy` | 4,800 expensive queries in flight; no fault |

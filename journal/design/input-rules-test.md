@@ -37,3 +37,17 @@
 - Where types are known only per row, `IN` accepted a list with one element of the value's type, as in 0.2.1. That was fixed afterwards: it now checks each element as `=` does.
 - `sum(ALL -x)` is refused: it also reads as a subtraction from a variable named `all`.
 - `202701060930` as milliseconds is a valid time in 1976. No rule separates the two meanings in a mapping.
+
+## Property tests
+
+Each rule for ambiguous input has a seeded test.
+
+| Property | Test |
+| --- | --- |
+| A source applies every message or halts; every order of a topic's partitions gives one graph | `tests/cluster/kafka/test_kafka_interleavings.py`, `test_kafka_halts.py` |
+| A mapping follows a model of absent fields and nulls | `RandomPartialUpdatesFollowTheModel` |
+| An import that exits with 0 has stored exactly its rows | `src/tools/import/import_properties_test.cc`, `test_successful_imports_store_exactly_their_rows` |
+| An id of the wrong type is an error in every query | `tests/queries/mistyped_id_test.cc` |
+| A replay is skipped only after a comparison | `ReplayCheckTest`, `WindowBudgetTest`, `ReplayVerifierTest` |
+| A recovery proves each position, or refuses it | `LoggedPositionsTest` |
+| Merge rules, suppression, `if_exists`, drops and hub merges equal a reference graph | `PartitionModelTest`, `SchemaChangeTest` |

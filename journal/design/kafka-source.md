@@ -94,3 +94,53 @@ searched for. Small producer batches at this rate remain untested, for lack of a
 
 Those runs also exposed a bug in the benchmark: it divided the produced count by the time, and so printed
 249,000 events/s for a halted source. It now counts saved offsets.
+
+## Start offsets
+
+- `"latest"` is resolved during the `PUT`, so every message produced after the reply is consumed.
+  `"latest"` and explicit offsets need the brokers then, and fail with `UNAVAILABLE` without them.
+- A source never moves backwards: each partition continues at the larger of its saved offset and its
+  start offset. To read a topic again, use another name.
+- An explicit start offset holds, also above an open transaction, until another one above 0 replaces it. A `PUT` with the offset 0
+  succeeds and keeps the earlier one. An offset past the end of its partition holds only while the definition has it.
+- `"earliest"` and `"latest"` are resolved once for a name: `"earliest"` when the source first reaches each partition.
+  From then on both continue at the saved offsets, also after a `DELETE` or a restore. Only explicit offsets skip messages.
+- A source that has read nothing resolves `"latest"` again on another Kafka cluster, if its first `brokers` lacked the topic.
+- A partition that is added later is read from offset 0.
+
+## Proof of an end offset
+
+A Kafka leader that is cut off from its controller reports an end offset that no longer grows. So a sample counts only if,
+for each partition, no other replica can have acknowledged a message. The replicas that do not name the same leader must be
+
+- a minority, and fewer than `min.insync.replicas`, or
+- unable to be elected: the leader reports all of them offline and out of sync, its in-sync set has at least
+  `min.insync.replicas` members, and `unclean.leader.election.enable` is false.
+
+Without the permission `DescribeConfigs`, every replica must answer. A sample also needs the source's cluster id and topic id, and
+no end offset below a saved offset. Otherwise the source is `retrying` and its age grows, though it keeps reading what it can.
+
+The proof covers messages that were produced with `acks=all`. Brokers cannot report what an operator changes while they are cut off
+from the controller. If all replicas that answer are cut off, the source misses a forced unclean election, a change of these two
+settings, and a partition added on other brokers.
+
+## Buffers and fetch sizes
+
+One thread reads a source. Up to three more evaluate its mapping when 256 or more messages are waiting.
+The consumer stops reading while `max_source_pending_bytes` (16 MiB) await the sequencers, so under
+overload the backlog stays in Kafka. librdkafka also prefetches up to 96 MiB or 500,000 messages for each
+source, plus one decompressed fetch. A fetch asks for 2 MiB, divided among the partitions but at least 16 KiB of each,
+and must arrive within 60 s. If most batches exceed a partition's share, the source raises it to two batches, at most 1 MiB,
+and if partitions fill their share, to at most 256 KiB, or 64 MiB of decompressed data for all partitions. Neither applies to
+batches that are compressed over 8 times. `max.partition.fetch.bytes` fixes the share, at the cost of that much decompressed data for each partition.
+If a batch of events is throttled for its own [cost](../../docs/resource-limits.md), the source sends smaller ones for 10 minutes.
+`max_source_count` is 64. A gateway starts a consumer only while 256 file descriptors are free for
+clients. Otherwise the source is `retrying`, and moves to a gateway that has them.
+
+## What was tested
+
+| Broker | Cases |
+| --- | --- |
+| Apache Kafka 4.1.2 with three brokers (`scripts/test-peers`) | TLS with `PLAIN` and SCRAM; the four compression codecs; transactions; compaction; retention; node deletes in a backfill, also from mapped tombstones; the example mappings; added partitions; a re-created topic; another cluster; an unclean election; broker restarts; the checkout workload with checked answers |
+| librdkafka's mock cluster with `kcat` (`tests/cluster/kafka/test_kafka.py`) | Snapshots and `age_ms` checked against a model while the consumer is killed and paused, and the sequencer leader and a broker are stopped; start modes; skipped messages across a crash of all nodes; halting; deleted offsets; schema changes; outages; backpressure; a mapping through failover and restore (`test_kafka_mapping.py`) |
+| A scripted broker in Python (`tests/cluster/kafka/test_kafka_protocol.py`) | Corrupt batches; removed messages and transaction markers; a deposed leader; halts, skips and their retries; added partitions; a replaced log without topic ids or leader epochs; a consumer cut off from the cluster |

@@ -47,3 +47,21 @@ The shortest kept cases are a lookup with a null key beside an absent member, an
 
 The benchmark's mapping has 16 conditions of the form `value.type = '...'`, each a checked read and a checked comparison. The field is now read once, and a string is compared directly;
 any other value takes the checked path, so the errors are the same. For one message with one event, three alternating runs at `-O1` on a loaded host took 3.5 to 6.0 µs of CPU time before, and 1.5 to 2.5 µs after.
+
+## Mappings of releases up to 0.2.1
+
+Those releases read an absent field as null. A mapping that was put below cluster version 4 is migrated when it is read, also from a backup:
+
+| Before | After |
+| --- | --- |
+| A property | A partial update that leaves it unchanged if an absent field makes it null |
+| A read in a `when` | `optional(...)` |
+| A comparison or conversion whose failure did not always make the message invalid | `unchecked(...)`, or the `OrNull` form |
+
+A message that was valid stays valid and yields the same events, with three exceptions: a binary key is invalid; so is a `ttl` property in [another unit](../../docs/kafka-mapping.md#types);
+and a computed null that depends on both an absent field and another null, or on a list in which only some elements have a field, may be judged differently. Such a property nearly always keeps its value.
+
+The migrated mapping notices few renamed fields. So from cluster version 4 on, the source's status shows it with `"mapping_needs_review": true`, and `/v1/status` lists a problem,
+until the next `PUT`. Remove `has` and `optional` from the fields that every message has, preview the result, and put it. `restore` prints the migrated mapping too.
+Below cluster version 4, a `PUT` takes only the earlier language, and no formats.
+A migrated mapping may take 16 times as many evaluation steps.

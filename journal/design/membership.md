@@ -34,3 +34,24 @@ file. `test_replace_every_storage_node_and_sequencer` replaces every node and th
 ## Not done
 
 Rebalancing counts replicas, not bytes or load. Partitions are not split.
+
+## Rules of a move
+
+The target becomes a *learner* of the partition: it copies a replica's checkpoint and follows the log,
+but serves no reads and counts toward no majority. Once it has caught up and has synced the new placement,
+one epoch swaps it with the leaving replica. A partition therefore never has fewer replicas than before.
+
+- The target is the live storage node with the fewest replicas, among those that put no more of the
+  partition's replicas in one failure domain.
+- A partition has one move at a time, a node copies one replica at a time, and the cluster runs at most
+  `max_concurrent_moves`.
+- Each start and end of moves keeps a copy of the schema for `retention_ms`. With a schema of 64 KiB or more in memory, new moves wait
+  while those copies take a quarter of the memory that a node has above its reserve, or a sixteenth of its available memory if that is more.
+  So does a request that deletes a split hub, with `THROTTLED`.
+  Moves of a stalled partition do not wait.
+- A move whose target is silent for 15 s is cancelled and planned again. So is one whose target cannot advance for 15 s, as on a stalled disk
+  (45 s during the copy), if another node qualifies. That target is then avoided for 5 minutes.
+- A node whose free disk space or memory is below its reserve is a target only while no other node qualifies.
+  If it has replicas, it takes only those of nodes that are down, so a drain waits until it is above its reserves again.
+- A drain is not checked against the memory or disk space of its targets. If a replica takes a majority of some partition into their
+  [reserve](../../docs/resource-limits.md), upserts are throttled. Add a node, or cancel the drain and rebalance.

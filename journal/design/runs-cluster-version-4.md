@@ -111,3 +111,15 @@ Three alternating runs. The hypervisor withheld 0.5 to 4.6 CPU seconds per run, 
 
 The six cores were not profiled. The candidates are the [fixes of 0.2.1](cost-of-the-fixes.md), which cost 2.8 cores in the standard profile; the sixth sequencer, since the
 one nearly quiet run with five took 20.6; and the workers that the higher load activates.
+
+## CPU time of a mapping
+
+Up to four threads map a source's messages. This is the CPU time of the mapping alone for the first message of each example,
+in three runs of `f3405b87` on an idle 32-core AMD EPYC virtual machine:
+
+| Example | Bytes | Events | µs per message | Events/s of one thread |
+| --- | --- | --- | --- | --- |
+| `authorizations` | 489 | 3 | 7.9-8.1 | 370,000-380,000 |
+| `debezium` | 197 | 2 | 4.1-4.5 | 450,000-490,000 |
+
+`build/release/kafka_test --gtest_also_run_disabled_tests --gtest_filter='*CpuTime'` measures it.

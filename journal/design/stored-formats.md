@@ -34,3 +34,74 @@ withdraws its support within a second.
 
 Version 2 of the stream state and of the snapshot file is written even at cluster version 1. No node of 0.1.0
 can join, and gating would have dropped the sampled hashes at each restart for as long as one node is down.
+
+## Containers
+
+Integers are little-endian, and checksums are XXH3. The sequencers and backups use the same two
+containers.
+
+**Log segment.** A 40-byte header (magic, version, random salt, first frame number, checksum), then
+frames. A frame is one write and one sync: a 48-byte header (salt, frame number, first record index,
+payload size, payload checksum, kind, header checksum) and length-prefixed records. Frame numbers are
+consecutive across segments. An invalid frame is a torn tail if no later frame header follows it, and
+corruption otherwise. The salt hides the frames of a reused file's previous use.
+
+A sequencer that is the only voter also syncs the file `end` (magic, version, frame count, checksum) after
+each frame. A log with fewer frames than that is corrupt.
+
+A record of a storage node's WAL holds the epoch's number, timestamp and chain hash, those of its
+predecessor, the partitions that it covers, their slices, the horizon, and the catalog if it changed.
+
+**Chunk file.** A 16-byte header (magic, version, checksum), then chunks, each with its size and a
+checksum that depends on its offset, then an end marker. It is written under a temporary name, synced
+and renamed. The first chunk of a checkpoint names the partition, the epoch and its chain hash.
+
+## Where the formats are defined
+
+| Data | Definition | Version is in |
+| --- | --- | --- |
+| Catalog | `src/format/stored_catalog.h` | Its prefix |
+| Log entry, replicated state | `src/format/sequencer_files.h` | Its prefix |
+| A sequencer's `state`, `clock` and snapshot files, and log records | `src/format/sequencer_files.h` | The file header |
+| A data directory's `log-id` | `src/server/log_id_file.cc` | The file header |
+| The log's id, the starts of its members and the numbers of removed nodes, as metadata under `cluster/` | `src/sequencer/membership/identity_records.cc` | The key |
+| A data directory's `identity` | `src/config/data_directory.cc` | Its first line: 1 while a rollback to 0.2.0 is possible, otherwise 3 |
+| State of a stream, in snapshots and backups; version 3, from cluster version 3 on, adds checksums of blocks | `src/format/stored_stream_state.h` | Its prefix |
+| A storage node's WAL records, `topology` and checkpoint header | `src/format/storage_files.h` | The file header |
+| A backup's manifest; version 2 adds the metadata of Kafka sources, stream states of version 3, and the streams' epoch after a recovery | `src/tools/backup/backup_files.h` | The file header |
+| A sequencer's `history-EPOCH`, from cluster version 3 on | `src/format/sequencer_files.h` | The file header |
+| A sole sequencer's `log/end`, which older builds ignore | `src/wal/log_end_file.cc` | Its header |
+| A quarantined Kafka message, as metadata; version 3, which only 0.2.1 writes, adds the offsets of all partitions and the sum of the other streams' positions and of `source/skip-count/NAME`. A skipped message has version 2, with an error code and no value. | `src/kafka/reader/quarantine.cc` | Its first byte |
+| The empty metadata entry `source/lost-in-recovery`, which `backup recover` adds if the sources are older than the graph | `src/rpc/metadata/source_streams.h` | The key |
+| A storage node's `copy_sources`, which older builds ignore | `src/storage/recovery/copy_source_file.cc` | Its header |
+| Checkpoint items | `src/graph/checkpoint/checkpoint_format.h` | The first item |
+
+Structs are encoded field by field, without tags. Version 1 of a value has no prefix. A later version
+starts with the bytes `80 00` and its number as a varint. Log entries are never rewritten, because the
+hash chain covers their bytes, so one log can hold entries of several versions.
+
+From cluster version 3 on, the WAL record of an epoch with events has a slice with the partition id `0xfffffffe`
+(`src/format/position_slice.h`, versioned by its prefix). It names the changed partitions and the `seq` and hash of each producer's last event.
+Only [`backup recover`](../../docs/backup.md#recovery-from-data-directories) decodes it. It alone causes no sync.
+
+A WAL record has the changes of replicated indexes in one slice with the partition id `0xffffffff`. A
+record of 0.1.0 has no such slice, and repeats the changes in every partition's slice.
+
+### Additions of cluster version 4
+
+None is written below that version. A field that a message gains is a `TrailingField`, which takes no bytes while it is empty.
+
+| Data | Addition |
+| --- | --- |
+| Catalog, version 4 | The bulk load (`src/format/stored_load.h`), the merging hub, `has_suppressions`, the sum of confirmed gaps and whether new deadlines are relative to it, the count of destructive changes, and each definition's merge rule and drop |
+| Log entry | The command `ChangeLoad`; the record tags `0xfe` and `0xff`, for the edge copies of a hub merge |
+| Record | Bit `0x40` of the operation is `if_exists`. Property `0xffff` of a node delete is its suppression. Operation 5, in backups, is a suppression's deadline. |
+| Checkpoint | Those deadlines, as the replicated property `0xffff`. A relative one has a bias of -2^52 (`src/model/suppression.h`). |
+| Stream state, version 4 | The sum of the hashes, and the positions at which a drop changed the encoding. The samples of earlier versions are ignored. |
+| Position slice, version 2 | Sums, the positions of sources and bulk loads, and the sources' anchors |
+| Source definition, version 3 | `node_deletes`, `tombstones`, the listed properties and the message formats. The mapping of an earlier version is translated on each read. |
+| Backup manifest, version 3 | The encoding of version 2. It marks a backup with any addition of this table. A divided backup also has the files `snapshot` and `shard-I`. |
+| `storage/runs/EPOCH-PARTITION`, version 1 | A bulk load's rows, until their checkpoint exists |
+| `identity` | A last line with the log's id |
+| Metadata | `stream-hash-bytes`, `load/activity`, `clock/last_offset`, an offset in `clock/unconfirmed`, `source/recovery/` and `source/unlisted-skips/` |
+| Messages | Types 66 to 68 (hub merges), 86 to 90 (relayed requests) and 112 to 117 (bulk loads); flag 4 of a sub-request (time offset); bit `0x40` of a scan cursor; a `Schema` with the prefix 4 |

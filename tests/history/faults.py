@@ -132,7 +132,7 @@ class FaultInjector:
         run_command("nodes", *arguments, "--url", ",".join(urls))
 
     def add_node(self, roles: list[str], failure_domain: str = "") -> str:
-        """Follows "On real hosts" in docs/membership.md, as does remove_node."""
+        """Follows the steps in docs/membership.md, as does remove_node."""
         self.last_number += 1
         node_id = f"n{self.last_number}"
         fields = {"id": node_id, "number": self.last_number, "roles": roles, "initial": False}
