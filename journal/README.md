@@ -312,7 +312,7 @@ One entry for each bug of 0.2.0, and for each that a fix caused: who found it, i
 - [WRONG-76: one expired edge disabled the recognition of a corrected file of 0.2.0](bugs/WRONG-76-expired-edges-of-an-unrecorded-file.md)
 - [WRONG-77: an obsolete version of a file hid shifted rows](bugs/WRONG-77-shift-after-a-correction.md)
 - [WRONG-78: a moved last row of a file of 0.2.0 was not checked](bugs/WRONG-78-moved-last-row-of-0-2-0.md)
-- [WRONG-79: a backup at an unconfirmed time shortens a suppression (open)](bugs/WRONG-79-suppression-in-an-unconfirmed-backup.md)
+- [WRONG-79: a lagging epoch time shortened a suppression](bugs/WRONG-79-suppression-in-an-unconfirmed-backup.md)
 - [CRASH-1: node deletes aborted every server, and again at each restart](bugs/CRASH-1-node-deletes-exhaust-memory.md)
 - [CRASH-2: deleting a hub while memory was short aborted all replicas](bugs/CRASH-2-hub-delete-exhausts-memory.md)
 - [CRASH-3: a schema change that added indexes aborted every server](bugs/CRASH-3-new-index-exhausts-memory.md)

@@ -93,7 +93,7 @@ None is written below that version. A field that a message gains is a `TrailingF
 
 | Data | Addition |
 | --- | --- |
-| Catalog, version 4 | The bulk load (`src/format/stored_load.h`), the merging hub, `has_suppressions`, the sum of confirmed gaps and whether new deadlines are relative to it, the count of destructive changes, and each definition's merge rule and drop |
+| Catalog, version 4 | The bulk load (`src/format/stored_load.h`), the merging hub, `has_suppressions`, the pending gap of epoch time, the sum of confirmed gaps, the count of destructive changes, and each definition's merge rule and drop |
 | Log entry | The command `ChangeLoad`; the record tags `0xfe` and `0xff`, for the edge copies of a hub merge |
 | Record | Bit `0x40` of the operation is `if_exists`. Property `0xffff` of a node delete is its suppression. Operation 5, in backups, is a suppression's deadline. |
 | Checkpoint | Those deadlines, as the replicated property `0xffff`. A relative one has a bias of -2^52 (`src/model/suppression.h`). |
