@@ -8,10 +8,11 @@
 #include <set>
 #include <tuple>
 
+#include "resources/memory_budget.h"
+
 namespace epochgraph {
 namespace {
 
-constexpr std::uint64_t kMinMemoryReserveBytes = std::uint64_t{256} << 20;
 // About an hour of empty epochs.
 constexpr std::uint64_t kMaxBallastBytes = std::uint64_t{8} << 20;
 
@@ -76,11 +77,6 @@ std::uint64_t count_max_host_replicas(const Topology& topology) {
 }
 
 std::uint64_t get_min_free_disk_bytes(const DiskSpace& disk) { return get_ballast_bytes(disk) / 4; }
-
-std::uint64_t compute_memory_reserve(std::uint64_t limit_bytes, std::uint64_t resident_bytes) {
-  return std::min(limit_bytes / 3,
-                  std::max(limit_bytes / 20, kMinMemoryReserveBytes + resident_bytes / 8));
-}
 
 ResourceHeadroom compute_headroom(const ResourceSample& sample,
                                   const LogAmplification& amplification,

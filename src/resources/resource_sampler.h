@@ -44,8 +44,6 @@ LogAmplification estimate_amplification(const Topology& topology, ServerId serve
 std::uint64_t count_max_host_replicas(const Topology& topology);
 // The space that a checkpoint leaves to the WAL, so that epochs go on closing.
 std::uint64_t get_min_free_disk_bytes(const DiskSpace& disk);
-// The memory that growth must leave for queries, deletes, buffers and the garbage of a replay.
-std::uint64_t compute_memory_reserve(std::uint64_t limit_bytes, std::uint64_t resident_bytes);
 // No batch may use `checkpoint_bytes` of the disk: only new checkpoints, or a sequencer's new
 // snapshot, free disk space.
 ResourceHeadroom compute_headroom(const ResourceSample& sample,

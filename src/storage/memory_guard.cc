@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "resources/memory_budget.h"
 #include "resources/resource_sampler.h"
 
 namespace epochgraph::storage {
