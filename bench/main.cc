@@ -165,8 +165,9 @@ void run_sources(const Arguments& arguments, RunSources sources) {
   }
   const auto& query_urls = arguments.query_urls.empty() ? arguments.urls : arguments.query_urls;
   Target query_target = create_target(arguments, query_urls);
-  if (arguments.template_name == kCombinedTemplateName && !query_urls.front().starts_with("http")) {
-    throw_error(ErrorCode::kInvalidRequest, "--template all needs an HTTP URL, not '{}'",
+  if (!arguments.statement_files.empty() && sources.queries != nullptr &&
+      !sources.queries->get_templates().front().parts.empty()) {
+    throw_error(ErrorCode::kInvalidRequest, "the peer '{}' cannot run all templates in one request",
                 query_urls.front());
   }
   if (arguments.is_round_robin) query_target.balancing = Balancing::kRoundRobin;
@@ -280,7 +281,7 @@ void add_run_options(CLI::App& command, Arguments& arguments) {
   };
   command.add_option("--query-url", arguments.query_urls, "Endpoints for queries, if not --url");
   command.add_option("--template", arguments.template_name,
-                     "Send only this query template; `all`: every template in each HTTP request");
+                     "Send only this query template; `all`: every template in each request");
   command.add_flag("--wait-accepted", arguments.requests.waits_for_acceptance_only,
                    "Send events with wait=accepted");
   // Off by default: the slowest gateway then sets p99. See journal/design/separate-machines.md.

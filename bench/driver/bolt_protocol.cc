@@ -20,7 +20,7 @@ class BoltProtocol final : public Protocol {
 
   void encode_query(const QueryTemplate& query_template, const Query& query,
                     std::string& output) override {
-    session_.begin_request(2, output);
+    session_.begin_request(2, output, !query_template.parts.empty());
     append_bolt_statement(query_template.text, parse_bolt_value(query.parameters),
                           query.min_position > 0 ? make_extra(query.min_position) : usual_extra_,
                           output);

@@ -19,6 +19,19 @@ bool is_nonzero(const Value& value) {
   return value.is_number() ? value.get_number() != 0 : !value.is_null();
 }
 
+// One line for each value.
+std::string format_json_values(std::span<const Value> values) {
+  std::string lines;
+  for (const Value& value : values) {
+    if (!lines.empty()) lines += '\n';
+    std::string line;
+    JsonWriter writer(line);
+    write_value_json(writer, value, Schema());
+    lines += line;
+  }
+  return lines;
+}
+
 }  // namespace
 
 void append_bolt_message(Tag tag, std::initializer_list<Value> fields, std::string& output) {
@@ -48,11 +61,11 @@ void BoltSession::encode_handshake(const Value& credentials, std::string& output
                                         R"("notifications_minimum_severity":"OFF"})")},
                       output);
   append_bolt_message(Tag::kLogon, {credentials}, output);
-  summary_counts_.push_back(2);
+  requests_.push_back({2});
 }
 
-void BoltSession::begin_request(int message_count, std::string& output) {
-  summary_counts_.push_back(message_count + (needs_reset_ ? 1 : 0));
+void BoltSession::begin_request(int message_count, std::string& output, bool has_parts) {
+  requests_.push_back({message_count + (needs_reset_ ? 1 : 0), has_parts});
   if (std::exchange(needs_reset_, false)) append_bolt_message(Tag::kReset, {}, output);
 }
 
@@ -63,7 +76,7 @@ std::size_t BoltSession::decode_reply(RequestKind kind, std::string_view input, 
   if (kind == RequestKind::kHandshake) rest.remove_prefix(std::min(rest.size(), kVersionBytes));
   std::vector<Value> rows;
   bolt::Message summary;
-  for (int remaining_count = summary_counts_.front(); remaining_count > 0;) {
+  for (int remaining_count = requests_.front().message_count; remaining_count > 0;) {
     message_.clear();
     if (!bolt::consume_chunks(rest, message_)) return 0;
     bolt::Message message = get_or_throw(bolt::decode_message(message_));
@@ -74,13 +87,15 @@ std::size_t BoltSession::decode_reply(RequestKind kind, std::string_view input, 
     --remaining_count;
     if (summary.tag != Tag::kFailure) summary = std::move(message);
   }
-  summary_counts_.pop_front();
+  const bool has_parts = requests_.front().has_parts;
+  requests_.pop_front();
   if (summary.tag == Tag::kSuccess) {
     metadata = summary.fields.at(0);
     reply.has_nonzero_value = std::ranges::any_of(rows, is_nonzero);
     if (kind == RequestKind::kSampledQuery) {
-      JsonWriter writer(reply.rows);
-      write_value_json(writer, Value::make_list(std::move(rows)), Schema());
+      const Value result =
+          has_parts && rows.size() == 1 ? rows[0] : Value::make_list({Value::make_list(rows)});
+      reply.rows = format_json_values(result.get_elements());
     }
   } else {
     // The queries that were pipelined behind a failed one are IGNORED.

@@ -20,14 +20,19 @@ class BoltSession {
  public:
   // `credentials` is the field of LOGON.
   void encode_handshake(const Value& credentials, std::string& output);
-  // The caller then appends `message_count` messages.
-  void begin_request(int message_count, std::string& output);
+  // The caller then appends `message_count` messages. See QueryTemplate::parts for `has_parts`.
+  void begin_request(int message_count, std::string& output, bool has_parts = false);
   // As Protocol::decode_reply. On success, `metadata` is that of the last summary.
   std::size_t decode_reply(RequestKind kind, std::string_view input, Reply& reply, Value& metadata);
 
  private:
+  struct Request {
+    int message_count;
+    bool has_parts = false;
+  };
+
   std::string message_;
-  std::deque<int> summary_counts_;  // Per request in flight: the number of its messages.
+  std::deque<Request> requests_;  // Those in flight.
   bool needs_reset_ = false;
 };
 

@@ -44,8 +44,22 @@ void decode_error(simdjson::dom::element error, Reply& reply) {
 
 void decode_rows(RequestKind kind, simdjson::dom::element rows, Reply& reply) {
   reply.has_nonzero_value = reply.has_nonzero_value || has_nonzero_value(rows);
-  if (kind != RequestKind::kSampledQuery) return;
-  absl::StrAppend(&reply.rows, reply.rows.empty() ? "" : "\n", simdjson::minify(rows));
+  if (kind == RequestKind::kSampledQuery) reply.rows += simdjson::minify(rows);
+}
+
+void decode_parts(RequestKind kind, simdjson::dom::array results, Reply& reply) {
+  std::size_t part_index = 0;
+  for (const simdjson::dom::element result : results) {
+    if (kind == RequestKind::kSampledQuery && part_index > 0) reply.rows += '\n';
+    if (result["error"].is_object()) {
+      if (reply.part_errors.empty()) decode_error(result["error"], reply);
+      reply.part_errors.push_back(
+          {part_index, std::string(std::string_view(result["error"]["code"]))});
+    } else {
+      decode_rows(kind, result["rows"], reply);
+    }
+    ++part_index;
+  }
 }
 
 class HttpProtocol final : public Protocol {
@@ -71,15 +85,15 @@ class HttpProtocol final : public Protocol {
     if (query.template_index >= query_prefixes_.size()) {
       query_prefixes_.resize(query.template_index + 1);
     }
-    const bool is_combined = !query_template.combined_texts.empty();
+    const bool is_combined = !query_template.parts.empty();
     std::vector<std::string>& prefixes = query_prefixes_[query.template_index];
     if (prefixes.empty()) {
-      for (const std::string& text : is_combined ? std::span(query_template.combined_texts)
-                                                 : std::span(&query_template.text, 1)) {
+      for (const QueryTemplate& part :
+           is_combined ? std::span(query_template.parts) : std::span(&query_template, 1)) {
         JsonWriter(prefixes.emplace_back())
             .begin_object()
             .write_key("query")
-            .write_string(text)
+            .write_string(part.text)
             .write_key("params");
       }
     }
@@ -135,10 +149,7 @@ class HttpProtocol final : public Protocol {
       return;
     }
     if (simdjson::dom::array results; root["results"].get(results) == simdjson::SUCCESS) {
-      for (const simdjson::dom::element result : results) {
-        if (result["error"].is_object()) return decode_error(result["error"], reply);
-        decode_rows(kind, result["rows"], reply);
-      }
+      decode_parts(kind, results, reply);
     } else {
       decode_rows(kind, root["rows"], reply);
     }

@@ -61,6 +61,24 @@ TEST(HttpProtocolTest, DecodesErrorsAndRefusesMalformedReplies) {
                ErrorException);
 }
 
+TEST(HttpProtocolTest, DecodesTheErrorOfEachPartAndKeepsTheOtherRows) {
+  Reply reply;
+  make_http_protocol_factory({})("host:1")->decode_reply(
+      RequestKind::kSampledQuery,
+      make_http_reply(
+          200, R"({"results": [{"error": {"code": "A", "message": "", "retryable": true}}, )"
+               R"({"rows": [[1]]}, {"error": {"code": "B", "message": "", "retryable": true}}], )"
+               R"("epoch": 8, "epoch_time": "1970-01-01T00:00:01.500Z", )"
+               R"("age_ms": 4, "positions": {"payments": 77}})"),
+      reply);
+  EXPECT_EQ(reply.error_code, "A");
+  ASSERT_EQ(reply.part_errors.size(), 2);
+  EXPECT_EQ(reply.part_errors[1].part_index, 2);
+  EXPECT_EQ(reply.part_errors[1].code, "B");
+  EXPECT_EQ(reply.rows, "\n[[1]]\n");
+  EXPECT_EQ(reply.position, 77);
+}
+
 TEST(HttpProtocolTest, EncodesTheTokenAndTheQueryOptions) {
   std::string output;
   make_http_protocol_factory({.token = "secret"})("host:1")->encode_query(

@@ -19,10 +19,17 @@ enum class RequestKind : std::uint8_t {
   kEvents,
 };
 
+// The failure of one of QueryTemplate::parts.
+struct PartError {
+  std::size_t part_index;
+  std::string code;
+};
+
 struct Reply {
   std::string error_code;  // Empty on success.
   std::string error_message;
   bool is_retryable = false;
+  std::vector<PartError> part_errors;  // The first is also the error of the request.
   // The server closes the connection, and executes none of its later requests.
   bool is_last = false;
 
@@ -32,6 +39,7 @@ struct Reply {
   std::int64_t age_ms = 0;
   bool has_nonzero_value = false;  // Whether any value is not null, false, zero or empty.
   // Only for kSampledQuery: JSON without white space, one line for each query of the request.
+  // The line of a failed part is empty.
   std::string rows;
 
   std::uint64_t acknowledged_seq = 0;  // Only for kEvents.

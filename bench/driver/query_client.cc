@@ -31,6 +31,7 @@ void QueryLatencies::merge_latencies(const QueryLatencies& other) {
   all.merge_histogram(other.all);
   answered.merge_histogram(other.answered);
   nonzero_count += other.nonzero_count;
+  late_count += other.late_count;
 }
 
 void QueryStatistics::merge_statistics(const QueryStatistics& other) {
@@ -42,6 +43,11 @@ void QueryStatistics::merge_statistics(const QueryStatistics& other) {
     errors.try_emplace(code, ErrorSummary{0, summary.first_message}).first->second.count +=
         summary.count;
   }
+  for (const auto& [name, counts] : other.part_error_counts) {
+    for (const auto& [code, count] : counts) part_error_counts[name][code] += count;
+  }
+  sent_count += other.sent_count;
+  sampled_count += other.sampled_count;
   positions.insert(positions.end(), other.positions.begin(), other.positions.end());
   samples.insert(samples.end(), other.samples.begin(), other.samples.end());
 }
@@ -57,7 +63,8 @@ QueryClient::QueryClient(const Target& target, const QueryClientOptions& options
               handle_reply(connection, slot, reply);
             }),
       random_(options.seed),
-      drawn_counts_(source.get_templates().size()) {
+      drawn_counts_(source.get_templates().size()),
+      missing_sample_counts_(source.get_templates().size()) {
   statistics_.by_template.resize(source.get_templates().size());
   pool_.wait_until_connected();
 }
@@ -115,6 +122,8 @@ std::optional<std::size_t> QueryClient::draw_query(MonotonicTime now) {
   pending.is_sampled =
       options_.sample_interval > 0 && schedule_.find_second(scheduled_time) &&
       drawn_counts_[pending.query.template_index]++ % options_.sample_interval == 0;
+  std::uint64_t& missing_count = missing_sample_counts_[pending.query.template_index];
+  if (missing_count > 0 && !std::exchange(pending.is_sampled, true)) --missing_count;
   return slot;
 }
 
@@ -133,6 +142,7 @@ void QueryClient::send_due_queries(MonotonicTime now) {
       if (schedule_.find_second(pending.scheduled_time)) {
         statistics_.send_delay.record_duration(now - pending.scheduled_time);
       }
+      ++statistics_.sent_count;
       connection->protocol->encode_query(source_.get_templates()[pending.query.template_index],
                                          pending.query, connection->output);
       pool_.add_request(
@@ -206,17 +216,39 @@ void QueryClient::record_outcome(std::size_t slot, Reply& reply) {
     latencies->all.record_duration(is_answered ? latency : std::max(latency, timeout_));
     if (is_answered) latencies->answered.record_duration(latency);
     latencies->nonzero_count += is_answered && reply.has_nonzero_value ? 1 : 0;
+    latencies->late_count += !is_answered || latency > kLateThreshold ? 1 : 0;
   }
   if (!is_answered) {
     statistics_.failure_latency.record_duration(latency);
     ErrorSummary& summary = statistics_.errors[reply.error_code];
     if (summary.count++ == 0) summary.first_message = reply.error_message;
-  } else if (pending.is_sampled) {
-    Query query = pending.query;
-    for (const absl::string_view rows : absl::StrSplit(reply.rows, '\n')) {
-      statistics_.samples.push_back({query, reply.position, reply.epoch_time, std::string(rows)});
-      ++query.template_index;
+    const QueryTemplate& query_template = source_.get_templates()[pending.query.template_index];
+    for (const PartError& error : reply.part_errors) {
+      ++statistics_.part_error_counts[query_template.parts.at(error.part_index).name][error.code];
     }
+    missing_sample_counts_[pending.query.template_index] += pending.is_sampled ? 1 : 0;
+  }
+  if (pending.is_sampled && (is_answered || !reply.part_errors.empty())) {
+    record_samples(pending.query, reply);
+  }
+}
+
+// Also keeps the answered parts of a request in which others failed.
+void QueryClient::record_samples(Query query, const Reply& reply) {
+  const std::size_t part_count = source_.get_templates()[query.template_index].parts.size();
+  const std::vector<std::string> lines = absl::StrSplit(reply.rows, '\n');
+  if (part_count > 0) {
+    if (lines.size() != part_count) {
+      throw_error(ErrorCode::kDataLoss, "a reply has {} results for {} queries", lines.size(),
+                  part_count);
+    }
+    query.template_index = 0;
+  }
+  statistics_.sampled_count += reply.error_code.empty() ? 1 : 0;
+  for (const std::string& rows : lines) {
+    if (!rows.empty())
+      statistics_.samples.push_back({query, reply.position, reply.epoch_time, rows});
+    ++query.template_index;
   }
 }
 

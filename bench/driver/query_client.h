@@ -27,11 +27,15 @@ struct QueryClientOptions {
   std::uint64_t seed = 1;
 };
 
+// A query that is not answered within this time is late.
+inline constexpr Duration kLateThreshold = 50ms;
+
 struct QueryLatencies {
   // A failed query counts as its timeout, or as its real latency if that is higher.
   LatencyHistogram all;
   LatencyHistogram answered;
   std::uint64_t nonzero_count = 0;
+  std::uint64_t late_count = 0;
 
   std::uint64_t get_error_count() const { return all.get_count() - answered.get_count(); }
   void merge_latencies(const QueryLatencies& other);
@@ -42,13 +46,17 @@ struct ErrorSummary {
   std::string first_message;
 };
 
-// Of the queries scheduled in the measurement window, except for `positions`.
+// Of the queries scheduled in the measurement window, except for `positions` and `sent_count`.
 struct QueryStatistics {
   std::vector<QueryLatencies> by_template;
   std::vector<QueryLatencies> by_second;
   LatencyHistogram failure_latency;
   LatencyHistogram send_delay;  // From the scheduled to the real send: the driver's own share.
   std::map<std::string, ErrorSummary> errors;
+  // By the name of one of QueryTemplate::parts, and the error code.
+  std::map<std::string, std::map<std::string, std::uint64_t>> part_error_counts;
+  std::uint64_t sent_count = 0;
+  std::uint64_t sampled_count = 0;  // Requests all of whose results are in `samples`.
   std::vector<PositionObservation> positions;
   std::vector<Sample> samples;
 
@@ -81,6 +89,7 @@ class QueryClient {
   std::size_t take_resend_slot();
   void handle_reply(Connection& connection, std::size_t slot, Reply& reply);
   void record_outcome(std::size_t slot, Reply& reply);
+  void record_samples(Query query, const Reply& reply);
 
   const Target& target_;
   QueryClientOptions options_;
@@ -94,6 +103,8 @@ class QueryClient {
   std::vector<std::size_t> free_slots_;
   std::deque<std::size_t> resend_slots_;     // Of queries that a stopping gateway did not execute.
   std::vector<std::uint64_t> drawn_counts_;  // By template.
+  // By template: sampled queries that failed. As many further queries are sampled.
+  std::vector<std::uint64_t> missing_sample_counts_;
   std::uint64_t max_position_ = 0;
   QueryStatistics statistics_;
 };

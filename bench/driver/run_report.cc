@@ -53,6 +53,8 @@ void write_query_figures(JsonWriter& writer, const QueryLatencies& latencies,
   writer.write_key("error_count").write_unsigned(latencies.get_error_count());
   writer.write_key("error_ratio")
       .write_float(compute_ratio(latencies.get_error_count(), latencies.all.get_count()));
+  writer.write_key("late_ratio")
+      .write_float(compute_ratio(latencies.late_count, latencies.all.get_count()));
   writer.write_key("nonempty_ratio")
       .write_float(compute_ratio(latencies.nonzero_count, answer_count));
   write_percentiles(writer, "query_", latencies.all);
@@ -65,6 +67,16 @@ void write_errors(JsonWriter& writer, std::string_view key, const QueryStatistic
     writer.write_key(code).begin_object();
     writer.write_key("count").write_unsigned(summary.count);
     writer.write_key("first_message").write_string(summary.first_message).end_object();
+  }
+  writer.end_object();
+}
+
+void write_part_errors(JsonWriter& writer, const QueryStatistics& statistics) {
+  writer.write_key("errors_by_query").begin_object();
+  for (const auto& [name, counts] : statistics.part_error_counts) {
+    writer.write_key(name).begin_object();
+    for (const auto& [code, count] : counts) writer.write_key(code).write_unsigned(count);
+    writer.end_object();
   }
   writer.end_object();
 }
@@ -138,6 +150,9 @@ std::string format_run_report(const RunResult& result) {
   writer.write_key("producer_busy_ratio")
       .write_float(convert_to_seconds(result.producer.busy_time) /
                    convert_to_seconds(schedule.stop - schedule.start));
+  writer.write_key("sent_request_count")
+      .write_unsigned(result.queries.sent_count + result.probes.sent_count);
+  writer.write_key("sampled_request_count").write_unsigned(result.queries.sampled_count);
   writer.write_key("final_seq").write_unsigned(result.final_seq);
   write_percentiles(writer, "staleness_", merge_histograms(staleness));
   write_percentiles(writer, "acknowledgement_", merge_histograms(acknowledgement));
@@ -145,6 +160,7 @@ std::string format_run_report(const RunResult& result) {
   write_percentiles(writer, "failure_", result.queries.failure_latency);
   write_percentiles(writer, "send_delay_", result.queries.send_delay);
   write_errors(writer, "errors", result.queries);
+  write_part_errors(writer, result.queries);
   write_errors(writer, "min_positions_errors", result.probes);
   writer.write_key("event_retries").begin_object();
   for (const auto& [code, count] : result.producer.retry_counts) {

@@ -13,9 +13,10 @@ namespace epochgraph::bench {
 struct QueryTemplate {
   std::string name;
   std::string text;
-  // If not empty, one request runs these texts instead, at one epoch and with the same parameters.
-  // Each yields a sample, whose template_index is its index here.
-  std::vector<std::string> combined_texts;
+  // If not empty, one request runs all of these, at one epoch and with the same parameters. Each
+  // yields a sample, whose template_index is its index here. HTTP sends their texts. Bolt sends
+  // `text`, which returns one row with a column for each part: the list of that part's rows.
+  std::vector<QueryTemplate> parts;
 };
 
 struct Query {

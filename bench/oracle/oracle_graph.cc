@@ -23,9 +23,10 @@ void set_membership(List& list, std::uint32_t value, bool is_member) {
 }  // namespace
 
 OracleGraph::OracleGraph(const GraphSize& size, const QueryScope& scope)
-    : scope_(scope), categories_(size.merchant_count), payments_(size, scope) {}
+    : size_(size), scope_(scope), categories_(size.merchant_count), payments_(size, scope) {}
 
 void OracleGraph::apply_event(const Event& event) {
+  month_query_.reset();
   switch (event.element) {
     case Element::kAccount:
       if (event.at) flag_times_[event.from] = *event.at;
@@ -140,6 +141,17 @@ OracleAnswer OracleGraph::answer_query(const OracleQuery& query) {
     case CheckoutQuery::kRiskyNeighbours:
       answer_risky_neighbours(query, answer);
       break;
+    case CheckoutQuery::kCardSpending:
+      answer_card_spending(query, answer);
+      break;
+    case CheckoutQuery::kPairHistory:
+      answer_pair_history(query, answer);
+      break;
+    case CheckoutQuery::kMerchantSettled:
+    case CheckoutQuery::kMerchantSmallDeclines:
+    case CheckoutQuery::kMerchantMonthlyCards:
+      answer_from_merchant_month(query, answer);
+      break;
   }
   return answer;
 }
@@ -207,11 +219,12 @@ void OracleGraph::answer_linked_accounts(const OracleQuery& query, OracleAnswer&
 }
 
 void OracleGraph::answer_mule_chain(const OracleQuery& query, OracleAnswer& answer) {
+  const TimestampMs ttl = scope_.get_profile().is_checkout ? kCheckoutTtlMs : kTransferTtl;
   IndexSet flagged_accounts;
   for (const std::uint32_t owner : cards_[query.card].owners) {
     for (const Transfer& first : accounts_[owner].transfers) {
       // The second transfer is later than the first, so it has not expired either.
-      if (query.epoch_time >= first.at + kTransferTtl) continue;
+      if (query.epoch_time >= first.at + ttl) continue;
       for (const Transfer& second : accounts_[first.recipient].transfers) {
         if (first.at < second.at && is_recently_flagged(second.recipient, query.epoch_time)) {
           flagged_accounts.insert(second.recipient);
@@ -294,6 +307,48 @@ void OracleGraph::answer_risky_neighbours(const OracleQuery& query, OracleAnswer
     }
   }
   answer.rows = fmt::format("[[{}]]", accounts.size());
+}
+
+void OracleGraph::answer_card_spending(const OracleQuery& query, OracleAnswer& answer) {
+  AmountStatistics amounts;
+  std::optional<std::int32_t> max_amount;
+  for (const OraclePayment& payment : payments_.list_payments(query, query.card)) {
+    if (payment.id == query.payment_id) continue;
+    amounts.add_amount(payment.amount);
+    if (payment.amount > max_amount) max_amount = payment.amount;
+  }
+  answer.rows =
+      fmt::format("[[{},{},{},{}]]", amounts.count, amounts.format_mean(),
+                  amounts.format_deviation(), max_amount ? std::to_string(*max_amount) : "null");
+}
+
+void OracleGraph::answer_pair_history(const OracleQuery& query, OracleAnswer& answer) {
+  std::vector<TimestampMs> times;
+  for (const OraclePayment& payment : payments_.list_payments(query, query.card)) {
+    if (payment.merchant == query.merchant) times.push_back(payment.at);
+  }
+  answer.rows = times.empty() ? "[[0,null]]"
+                              : fmt::format(R"([[{},"{}"]])", times.size(),
+                                            format_timestamp(std::ranges::min(times)));
+}
+
+void OracleGraph::answer_from_merchant_month(const OracleQuery& query, OracleAnswer& answer) {
+  const auto get_key = [](const OracleQuery& source) {
+    return std::tuple(source.merchant, source.payment_id, source.epoch_time);
+  };
+  if (!month_query_ || get_key(*month_query_) != get_key(query)) {
+    month_ = scan_merchant_month(payments_, size_, query);
+    month_query_ = query;
+  }
+  if (query.kind == CheckoutQuery::kMerchantSettled) {
+    const AmountStatistics& amounts = month_.settled_amounts;
+    answer.rows = fmt::format("[[{},{},{}]]", amounts.count, amounts.format_mean(100),
+                              amounts.format_deviation());
+  } else if (query.kind == CheckoutQuery::kMerchantSmallDeclines) {
+    answer.rows = fmt::format("[[{}]]", month_.small_declines.format_mean());
+  } else {
+    answer.rows = fmt::format("[[{}]]", month_.card_count);
+  }
 }
 
 }  // namespace epochgraph::bench

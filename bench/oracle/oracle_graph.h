@@ -9,6 +9,7 @@
 #include <string>
 #include <vector>
 
+#include "bench/oracle/merchant_month.h"
 #include "bench/oracle/oracle_payments.h"
 
 namespace epochgraph::bench {
@@ -74,7 +75,11 @@ class OracleGraph {
   void answer_merchant_distinct_cards(const OracleQuery& query, OracleAnswer& answer);
   void answer_card_history(const OracleQuery& query, OracleAnswer& answer);
   void answer_risky_neighbours(const OracleQuery& query, OracleAnswer& answer);
+  void answer_card_spending(const OracleQuery& query, OracleAnswer& answer);
+  void answer_pair_history(const OracleQuery& query, OracleAnswer& answer);
+  void answer_from_merchant_month(const OracleQuery& query, OracleAnswer& answer);
 
+  const GraphSize size_;
   const QueryScope& scope_;
   // A lookup inserts a node without edges, and invalidates no reference.
   absl::node_hash_map<std::uint32_t, Account> accounts_;
@@ -85,6 +90,9 @@ class OracleGraph {
   std::vector<std::string_view> categories_;           // By merchant.
   absl::flat_hash_map<std::uint32_t, std::uint32_t> deletion_counts_;  // By card.
   OraclePayments payments_;
+  // The last scan, which the three templates of one checkout share. Any event discards it.
+  std::optional<OracleQuery> month_query_;
+  MerchantMonth month_;
 };
 
 }  // namespace epochgraph::bench

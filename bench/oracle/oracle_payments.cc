@@ -14,7 +14,7 @@ OraclePayment make_payment(const Event& event) {
           .amount = event.amount.value(),
           .currency = static_cast<std::uint8_t>(details[kCurrencyDetail]),
           .status = static_cast<std::uint8_t>(details[kStatusDetail]),
-          .is_declined = event.declined.value(),
+          .is_declined = event.declined.value_or(false),
           .is_deleted = false};
 }
 
@@ -25,6 +25,7 @@ void update_list(const Event& event, std::vector<OraclePayment>& list) {
   if (event.is_delete) payment->is_deleted = true;
   if (event.amount) payment->amount = *event.amount;
   if (event.declined) payment->is_declined = *event.declined;
+  if (event.status) payment->status = *event.status;
 }
 
 }  // namespace
@@ -51,9 +52,9 @@ void OraclePayments::delete_card(std::uint32_t card) {
   last_deleted_ids_[card] = last_payment_id_;
 }
 
-bool OraclePayments::is_live_payment(const OraclePayment& payment) const {
-  return !payment.is_deleted && (!deleted_cards_.has_node(payment.card) ||
-                                 payment.id > last_deleted_ids_.at(payment.card));
+std::span<const OraclePayment> OraclePayments::get_stored_payments(const OracleQuery& query,
+                                                                   std::uint32_t node) {
+  return lists_[{get_list_kind(query.kind), node}];
 }
 
 const OraclePayment* OraclePayments::find_scored_payment(std::uint64_t payment_id) const {
@@ -64,8 +65,9 @@ const OraclePayment* OraclePayments::find_scored_payment(std::uint64_t payment_i
 
 std::span<const OraclePayment> OraclePayments::list_payments(const OracleQuery& query,
                                                              std::uint32_t node) {
-  const TimestampMs cutoff = query.epoch_time - scope_.get_payment_scope(query.kind).max_age;
-  std::vector<OraclePayment>& list = lists_[{query.kind, node}];
+  const CheckoutQuery kind = get_list_kind(query.kind);
+  const TimestampMs cutoff = query.epoch_time - scope_.get_payment_scope(kind).max_age;
+  std::vector<OraclePayment>& list = lists_[{kind, node}];
   std::erase_if(list, [&](const OraclePayment& payment) {
     return payment.at <= cutoff || !is_live_payment(payment);
   });

@@ -16,7 +16,7 @@ struct OraclePayment {
   std::int32_t amount;
   std::uint8_t currency;
   std::uint8_t status;
-  bool is_declined;
+  bool is_declined;  // False for null, which no template distinguishes from false.
   bool is_deleted;
 };
 
@@ -34,10 +34,15 @@ class OraclePayments {
   // The existing payments of `node` in the time window of `query`, valid until the next call.
   // `query.epoch_time` never decreases from one call to the next.
   std::span<const OraclePayment> list_payments(const OracleQuery& query, std::uint32_t node);
+  // The same in constant time, but with payments that are not live or precede the time window.
+  std::span<const OraclePayment> get_stored_payments(const OracleQuery& query, std::uint32_t node);
+  // May be called concurrently.
+  bool is_live_payment(const OraclePayment& payment) const {
+    return !payment.is_deleted && (!deleted_cards_.has_node(payment.card) ||
+                                   payment.id > last_deleted_ids_.at(payment.card));
+  }
 
  private:
-  bool is_live_payment(const OraclePayment& payment) const;
-
   const QueryScope& scope_;
   // By template and node. Each list is sorted by id.
   absl::flat_hash_map<std::pair<CheckoutQuery, std::uint32_t>, std::vector<OraclePayment>> lists_;

@@ -1,7 +1,9 @@
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>
+#include <simdjson.h>
 
 #include "bench/oracle/oracle_graph.h"
+#include "bench/oracle/row_comparison.h"
 #include "bench/oracle/sample_checker.h"
 
 namespace epochgraph::bench {
@@ -11,11 +13,14 @@ using enum CheckoutQuery;
 using enum Element;
 
 constexpr TimestampMs kNow = 1'800'000'000'000;
+constexpr Profile kCheckout = {true, 100, true};
 
 // Card 0 is the one that is scored. Account 0 owns it. $merchant is merchant 3.
 class OracleGraphTest : public testing::Test {
  protected:
-  OracleGraphTest() { graph_.apply_event({kOwns, false, 0, 0}); }
+  explicit OracleGraphTest(const Profile& profile = {}) : scope_(GraphSize(kMinScale), profile) {
+    graph_.apply_event({kOwns, false, 0, 0});
+  }
 
   void add_usage(Element element, std::uint32_t from, std::uint32_t device, TimestampMs age = 0) {
     graph_.apply_event({element, false, from, device, 0, kNow - age});
@@ -34,7 +39,7 @@ class OracleGraphTest : public testing::Test {
     return graph_.answer_query({kind, 0, payment_id, kNow + delay, 3}).rows;
   }
 
-  QueryScope scope_{GraphSize(kMinScale)};
+  QueryScope scope_;
   OracleGraph graph_{GraphSize(kMinScale), scope_};
   std::uint64_t payment_count_ = 0;
 };
@@ -162,14 +167,95 @@ TEST_F(OracleGraphTest, RiskyNeighboursFollowsScoreChanges) {
   EXPECT_EQ(get_rows(kRiskyNeighbours), "[[0]]");
 }
 
-// The parameter is Profile::is_production.
-class SampleCheckerTest : public testing::TestWithParam<bool> {
+class CheckoutOracleTest : public OracleGraphTest {
+ protected:
+  CheckoutOracleTest() : OracleGraphTest(kCheckout) {}
+
+  void add_pending_payment(std::uint32_t card, std::uint32_t merchant, TimestampMs age,
+                           int amount) {
+    Event payment = {kPaid, false, card, merchant, ++payment_count_, kNow - age, amount};
+    payment.details = {0, 0, 0, kPendingStatus, 0, 0};
+    graph_.apply_event(payment);
+  }
+  void settle_payment(std::uint32_t card, std::uint64_t edge_id, bool is_declined) {
+    graph_.apply_event({.element = kPaid,
+                        .from = card,
+                        .to = 3,
+                        .edge_id = edge_id,
+                        .declined = is_declined,
+                        .status = 0});
+  }
+};
+
+TEST_F(CheckoutOracleTest, CardFeaturesFollowExpiry) {
+  add_pending_payment(0, 4, 0, 900);
+  EXPECT_EQ(get_rows(kCardSpending, 1), "[[0,null,null,null]]");
+  add_pending_payment(0, 3, 30 * kDayMs - 1, 500);
+  add_pending_payment(0, 3, 30 * kDayMs - 2, 300);
+  add_pending_payment(0, 4, 0, 100);
+  EXPECT_EQ(get_rows(kCardSpending, 1), "[[3,300.0,200.0,500]]");
+  EXPECT_EQ(get_rows(kPairHistory), R"([[2,"2026-12-16T08:00:00.001Z"]])");
+  EXPECT_EQ(get_rows(kPairHistory, 1, 1), R"([[1,"2026-12-16T08:00:00.002Z"]])");
+  EXPECT_THAT(get_rows(kCardHistory, 1, 1), testing::HasSubstr("2026-12-16"));
+  EXPECT_THAT(get_rows(kCardHistory, 1, 2), testing::Not(testing::HasSubstr("2026-12-16")));
+  EXPECT_EQ(get_rows(kPairHistory, 1, 2), "[[0,null]]");
+  EXPECT_EQ(get_rows(kCardSpending, 1, 2), "[[1,100.0,0.0,100]]");
+}
+
+TEST_F(CheckoutOracleTest, MuleChainFollowsTransfersOfThirtyDays) {
+  add_transfer(0, 1, 30 * kDayMs - 1);
+  add_transfer(1, 2, 0);
+  flag_account(2, 0);
+  EXPECT_EQ(get_rows(kMuleChain), "[[1]]");
+  EXPECT_EQ(get_rows(kMuleChain, 0, 1), "[[0]]");
+}
+
+TEST_F(CheckoutOracleTest, MerchantFeaturesFollowSettlementsWindowsAndCardDeletes) {
+  add_pending_payment(1, 3, 28 * kDayMs - 1, 300);
+  add_pending_payment(2, 3, 7 * kDayMs - 1, 200);
+  add_pending_payment(2, 3, 0, 100);
+  add_pending_payment(0, 3, 0, 100);
+  EXPECT_EQ(get_rows(kMerchantSettled, 4), "[[0,null,null]]");
+  EXPECT_EQ(get_rows(kMerchantSmallDeclines, 4), "[[0.0]]");
+  settle_payment(1, 1, true);
+  settle_payment(2, 2, true);
+  settle_payment(2, 3, true);
+  EXPECT_EQ(get_rows(kMerchantSettled, 4), "[[3,2.0,100.0]]");
+  EXPECT_EQ(get_rows(kMerchantSmallDeclines, 4), "[[0.5]]");
+  EXPECT_EQ(get_rows(kMerchantSmallDeclines, 3), "[[0.0]]");
+  EXPECT_EQ(get_rows(kMerchantMonthlyCards, 4), "[[3]]");
+  EXPECT_EQ(get_rows(kMerchantSmallDeclines, 4, 1), "[[1.0]]");
+  EXPECT_EQ(get_rows(kMerchantMonthlyCards, 4, 1), "[[2]]");
+  graph_.apply_event({kCard, true, 2});
+  EXPECT_EQ(get_rows(kMerchantSmallDeclines, 4, 1), "[[null]]");
+  EXPECT_EQ(get_rows(kMerchantMonthlyCards, 4, 1), "[[1]]");
+}
+
+TEST_F(CheckoutOracleTest, MergesTheScansOfSeveralThreads) {
+  for (std::uint32_t index = 0; index < 600'001; ++index) add_payment(index / 700, 3, 0, true);
+  EXPECT_EQ(get_rows(kMerchantSettled), "[[600001,0.01,0.0]]");
+  EXPECT_EQ(get_rows(kMerchantMonthlyCards), "[[858]]");
+}
+
+TEST(RowComparisonTest, ToleratesOnlyTheRoundingOfFloats) {
+  EXPECT_TRUE(are_rows_equal("[[1,0.30000000000000004]]", "[[1,0.3]]"));
+  EXPECT_TRUE(are_rows_equal("[[1e-05]]", "[[0.00001]]"));
+  for (const char* rows : {"[[1,0.30000000000001]]", "[[1.0,0.3]]", "[[1,null]]", "[[1]]", "[]"}) {
+    EXPECT_FALSE(are_rows_equal(rows, "[[1,0.3]]")) << rows;
+  }
+  EXPECT_FALSE(are_rows_equal("[[1e-300]]", "[[0.0]]"));
+  EXPECT_FALSE(are_rows_equal("[[1000000000000000001]]", "[[1000000000000000000]]"));
+  EXPECT_TRUE(
+      are_rows_equal("0.00001", AmountStatistics{.count = 100'000, .sum = 1}.format_mean()));
+}
+
+class SampleCheckerTest : public testing::TestWithParam<Profile> {
  protected:
   // Samples every template after each 1,000th event, with the answers of the whole graph.
   SampleCheckerTest() {
     const GraphShape shape = timeline_.make_shape();
     timeline_.load_batches = {{shape.get_size().count_elements(), kNow}};
-    const QueryScope scope(shape.get_size());
+    const QueryScope scope(shape.get_size(), shape.get_profile());
     OracleGraph graph(shape.get_size(), scope);
     replay_load(
         timeline_, shape, 1, [](const Event&) { return true; },
@@ -194,12 +280,13 @@ class SampleCheckerTest : public testing::TestWithParam<bool> {
   }
 
   Timeline timeline_ = {.scale = kMinScale,
-                        .profile = {GetParam(), 100},
+                        .profile = GetParam(),
                         .stream_batches = {{10'000, kNow}, {20'000, kNow + 1000}}};
   std::vector<Sample> samples_;
 };
 
-INSTANTIATE_TEST_SUITE_P(Profiles, SampleCheckerTest, testing::Bool());
+INSTANTIATE_TEST_SUITE_P(Profiles, SampleCheckerTest,
+                         testing::Values(Profile{}, Profile{true, 100}, kCheckout));
 
 TEST_P(SampleCheckerTest, AcceptsRightAnswersInAnyOrder) {
   std::ranges::reverse(samples_);
@@ -217,6 +304,38 @@ TEST_P(SampleCheckerTest, CatchesOneWrongAnswerOfEachTemplate) {
     EXPECT_THAT(result.first_mismatches.at(0),
                 testing::StartsWith(get_checkout_templates(timeline_.profile)[index].name));
   }
+}
+
+// Returns a slightly different value of the same type.
+std::string perturb_value(simdjson::dom::element value) {
+  if (value.is_bool()) return static_cast<bool>(value) ? "false" : "true";
+  if (value.is_int64()) return std::to_string(static_cast<std::int64_t>(value) + 1);
+  if (value.is_string()) return fmt::format("\"{}x\"", std::string_view(value));
+  return fmt::format("{:.17e}", static_cast<double>(value) * (1 + 1e-13) + 1e-100);
+}
+
+TEST_P(SampleCheckerTest, CatchesASlightlyWrongValueInEachColumn) {
+  const std::size_t template_count = get_checkout_templates(timeline_.profile).size();
+  std::map<std::pair<std::size_t, std::size_t>, Sample> wrong_samples;  // By template and column.
+  simdjson::dom::parser parser;
+  for (const Sample& sample : samples_) {
+    if (sample.rows == "[]") continue;
+    const simdjson::dom::array row = parser.parse(sample.rows).at(0);
+    for (std::size_t column = 0; column < row.size() && !row.at(column).is_null(); ++column) {
+      std::vector<std::string> values;
+      for (const simdjson::dom::element value : row) {
+        values.push_back(values.size() == column ? perturb_value(value) : simdjson::minify(value));
+      }
+      Sample& wrong_sample = wrong_samples[{sample.query.template_index, column}] = sample;
+      wrong_sample.rows.replace(2, sample.rows.find(']') - 2,
+                                fmt::to_string(fmt::join(values, ",")));
+    }
+  }
+  // Two of the 27 features are lists, with two and four columns.
+  EXPECT_EQ(wrong_samples.size(),
+            (std::map<std::size_t, int>{{7, 11}, {11, 20}, {16, 31}}[template_count]));
+  for (const auto& [key, sample] : wrong_samples) samples_.push_back(sample);
+  EXPECT_EQ(check_samples(timeline_, samples_).wrong_count, wrong_samples.size());
 }
 
 TEST_P(SampleCheckerTest, CatchesAnswersThatAreLabelledWithAnotherPositionOrTime) {

@@ -36,21 +36,29 @@ void visit_in_parallel(std::uint64_t index_count, const Generator& make_event,
 
 }  // namespace
 
-QueryScope::QueryScope(const GraphSize& size)
-    : scored_cards_(size.card_count),
+CheckoutQuery get_list_kind(CheckoutQuery kind) {
+  if (kind == kCardSpending || kind == kPairHistory) return kCardHistory;
+  return kind == kMerchantSettled || kind == kMerchantSmallDeclines ? kMerchantMonthlyCards : kind;
+}
+
+QueryScope::QueryScope(const GraphSize& size, const Profile& profile)
+    : profile_(profile),
+      scored_cards_(size.card_count),
       device_cards_(size.card_count),
       device_accounts_(size.account_count),
       devices_(size.device_count),
       senders_(size.account_count),
-      payment_scopes_{{{false, 5000, NodeSet(size.merchant_count)},
-                       {true, kMinuteMs, NodeSet(size.card_count)},
-                       {false, 10 * kMinuteMs, NodeSet(size.merchant_count)},
-                       {false, kMinuteMs, NodeSet(size.merchant_count)},
-                       {true, kMaxTimestampMs, NodeSet(size.card_count)}}} {}
+      payment_scopes_{
+          {{false, 5000, NodeSet(size.merchant_count)},
+           {true, kMinuteMs, NodeSet(size.card_count)},
+           {false, 10 * kMinuteMs, NodeSet(size.merchant_count)},
+           {false, kMinuteMs, NodeSet(size.merchant_count)},
+           {true, profile.is_checkout ? kCheckoutTtlMs : kMaxTimestampMs, NodeSet(size.card_count)},
+           {false, 28 * kDayMs, NodeSet(size.merchant_count)}}} {}
 
 QueryScope::QueryScope(const GraphShape& shape, std::uint64_t stream_event_count,
                        std::span<const OracleQuery> queries)
-    : QueryScope(shape.get_size()) {
+    : QueryScope(shape.get_size(), shape.get_profile()) {
   is_whole_graph_ = false;
   const GraphSize& size = shape.get_size();
   NodeSet ring_cards(size.card_count);
@@ -58,8 +66,9 @@ QueryScope::QueryScope(const GraphShape& shape, std::uint64_t stream_event_count
   NodeSet chain_owners(size.account_count);
   for (const OracleQuery& query : queries) {
     min_epoch_time_ = std::min(min_epoch_time_, query.epoch_time);
-    if (std::ranges::count(kPaymentQueries, query.kind) > 0) {
-      max_payment_age_ = std::max(max_payment_age_, get_payment_scope(query.kind).max_age);
+    const CheckoutQuery list_kind = get_list_kind(query.kind);
+    if (std::ranges::count(kPaymentQueries, list_kind) > 0) {
+      max_payment_age_ = std::max(max_payment_age_, get_payment_scope(list_kind).max_age);
     }
     scored_cards_.add_node(query.card);
     const std::uint32_t owner = shape.make_ownership(query.card).from;
@@ -86,10 +95,15 @@ QueryScope::QueryScope(const GraphShape& shape, std::uint64_t stream_event_count
         [[fallthrough]];
       case kMerchantVelocity:
       case kMerchantDistinctCards:
-        get_payment_nodes(query.kind).add_node(query.merchant.value());
+      case kMerchantSettled:
+      case kMerchantSmallDeclines:
+      case kMerchantMonthlyCards:
+        get_payment_nodes(list_kind).add_node(query.merchant.value());
         break;
       case kCardHistory:
-        get_payment_nodes(query.kind).add_node(query.card);
+      case kCardSpending:
+      case kPairHistory:
+        get_payment_nodes(list_kind).add_node(query.card);
         break;
     }
   }

@@ -14,6 +14,9 @@
 namespace epochgraph::bench {
 
 inline constexpr TimestampMs kMinuteMs = 60'000;
+inline constexpr TimestampMs kDayMs = kMinuteMs * 60 * 24;
+// Of PAID and SENT in the checkout profile.
+inline constexpr TimestampMs kCheckoutTtlMs = 30 * kDayMs;
 
 struct OracleQuery {
   CheckoutQuery kind = CheckoutQuery::kSharedFlaggedDevice;
@@ -59,20 +62,24 @@ struct PaymentScope {
   NodeSet nodes;
 };
 
-// The templates that read lists of payments.
+// The templates that have lists of payments.
 inline constexpr std::array kPaymentQueries = {
     CheckoutQuery::kMerchantCardTesting, CheckoutQuery::kRingMerchants,
-    CheckoutQuery::kMerchantVelocity, CheckoutQuery::kMerchantDistinctCards,
-    CheckoutQuery::kCardHistory};
+    CheckoutQuery::kMerchantVelocity,    CheckoutQuery::kMerchantDistinctCards,
+    CheckoutQuery::kCardHistory,         CheckoutQuery::kMerchantMonthlyCards};
+
+// The template whose lists `kind` reads: `kind` itself, unless it shares those of another.
+CheckoutQuery get_list_kind(CheckoutQuery kind);
 
 class QueryScope {
  public:
   // The whole graph.
-  explicit QueryScope(const GraphSize& size);
+  QueryScope(const GraphSize& size, const Profile& profile);
   // Follows every edge that the load and `stream_event_count` events can create, on all cores.
   QueryScope(const GraphShape& shape, std::uint64_t stream_event_count,
              std::span<const OracleQuery> queries);
 
+  const Profile& get_profile() const { return profile_; }
   // `kind` is one of kPaymentQueries.
   const PaymentScope& get_payment_scope(CheckoutQuery kind) const;
   bool includes_payment(const PaymentScope& scope, const Event& payment) const;
@@ -86,6 +93,7 @@ class QueryScope {
  private:
   NodeSet& get_payment_nodes(CheckoutQuery kind);
 
+  Profile profile_;
   bool is_whole_graph_ = true;
   TimestampMs min_epoch_time_ = kMaxTimestampMs;
   TimestampMs max_payment_age_ = 0;  // Of the queries' PaymentScopes.

@@ -8,6 +8,7 @@
 
 #include "base/json_writer.h"
 #include "bench/oracle/oracle_graph.h"
+#include "bench/oracle/row_comparison.h"
 
 namespace epochgraph::bench {
 namespace {
@@ -29,23 +30,24 @@ std::optional<OracleQuery> parse_query(const GraphShape& shape, const Sample& sa
     Value value = fallback;
     return parameters[name].get(value) == simdjson::SUCCESS ? value : fallback;
   };
-  if (query.kind == kMerchantVelocity || query.kind == kMerchantDistinctCards) {
+  const ParameterSet set = get_parameter_set(query.kind);
+  // It is read even if unused, so that the queries of one checkout share a scan.
+  query.payment_id =
+      shape.get_profile().is_production
+          ? parse_payment_uuid(get_parameter("payment", std::string_view())).value_or(0)
+          : get_parameter("payment", std::uint64_t{0});
+  if (set.has_payment && query.payment_id == 0) return std::nullopt;
+  if (query.kind == kMerchantCardTesting) query.merchant = shape.make_payment(query.payment_id).to;
+  if (set.has_merchant) {
     const std::uint64_t merchant_id = get_parameter("merchant", std::uint64_t{0});
     if (merchant_id == 0 || merchant_id > shape.get_size().merchant_count) return std::nullopt;
     query.merchant = merchant_id - 1;
-    return query;
   }
-  const std::optional<std::uint32_t> card =
-      parse_card_id(get_parameter("card", std::string_view()));
-  if (!card || *card >= shape.get_size().card_count) return std::nullopt;
-  query.card = *card;
-  if (query.kind == kMerchantCardTesting) {
-    query.payment_id =
-        shape.get_profile().is_production
-            ? parse_payment_uuid(get_parameter("payment", std::string_view())).value_or(0)
-            : get_parameter("payment", std::uint64_t{0});
-    if (query.payment_id == 0) return std::nullopt;
-    query.merchant = shape.make_payment(query.payment_id).to;
+  if (set.has_card) {
+    const std::optional<std::uint32_t> card =
+        parse_card_id(get_parameter("card", std::string_view()));
+    if (!card || *card >= shape.get_size().card_count) return std::nullopt;
+    query.card = *card;
   }
   return query;
 }
@@ -76,7 +78,7 @@ void record_verdict(const Sample& sample, const OracleAnswer& expected, bool is_
   const bool has_large_device = expected.max_device_degree >= kLargeDegree;
   result.large_device_count += has_large_device ? 1 : 0;
   result.large_node_count += has_large_device || is_merchant_large ? 1 : 0;
-  if (sample.rows != expected.rows && result.wrong_count++ < kMaxMismatchCount) {
+  if (!are_rows_equal(sample.rows, expected.rows) && result.wrong_count++ < kMaxMismatchCount) {
     result.first_mismatches.push_back(fmt::format(
         "{} {} at position {}, {}: received {}, expected {}",
         result.templates[sample.query.template_index].name, sample.query.parameters,
@@ -90,7 +92,7 @@ CheckResult check_samples(const Timeline& timeline, std::vector<Sample> samples)
   CheckResult result = {.templates = get_checkout_templates(timeline.profile)};
   result.checked_counts.resize(result.templates.size());
   if (samples.empty()) return result;
-  std::ranges::sort(samples, {}, [](const Sample& sample) {
+  std::ranges::stable_sort(samples, {}, [](const Sample& sample) {
     return std::pair(sample.position, sample.epoch_time);
   });
   const GraphShape shape = timeline.make_shape();

@@ -33,6 +33,7 @@ std::string_view get_message_type(const Event& event) {
   }
   if (event.is_delete) return "payment_removed";
   if (event.at) return "authorization";
+  if (event.status) return event.declined ? "settlement" : "status_change";
   return event.amount ? "adjustment" : "review";
 }
 
@@ -65,6 +66,9 @@ void append_message(const Event& event, std::uint64_t seq, std::string& output) 
   for (std::size_t index = 0; event.details && index < kDetailNames.size(); ++index)
     begin_field(kDetailNames[index])
         .write_value(get_detail_text(index, (*event.details)[index]), true);
+  if (event.status) {
+    begin_field("status").write_value(get_detail_text(kStatusDetail, *event.status), true);
+  }
   output += line.finish_line();
 }
 

@@ -42,6 +42,7 @@ void append_row(const Event& event, fmt::memory_buffer& row) {
   if (!event.at && event.element == Element::kAccount) row.push_back(',');
   if (event.amount) append_cell(*event.amount);
   if (event.declined) append_cell(*event.declined);
+  if (!event.declined && event.element == Element::kPaid) row.push_back(',');
   if (event.attribute) append_cell(get_attribute_text(event));
   if (event.risk_score) append_cell(format_risk_score(*event.risk_score));
   for (std::size_t index = 0; event.details && index < kDetailNames.size(); ++index) {

@@ -78,6 +78,7 @@ void append_event_json(const Event& event, std::uint64_t seq, std::string& outpu
   } else {
     line.write_text(R"(node",)").write_node(event.element, event.from);
   }
+  if (event.is_conditional) line.write_text(R"(,"if_exists":true)");
   if (event.at) line.begin_property(is_account ? "flagged_at" : "at").write_integer(*event.at);
   if (event.amount) line.begin_property("amount").write_integer(*event.amount);
   if (event.declined)
@@ -92,6 +93,9 @@ void append_event_json(const Event& event, std::uint64_t seq, std::string& outpu
   for (std::size_t index = 0; event.details && index < kDetailNames.size(); ++index) {
     line.begin_property(kDetailNames[index]);
     line.write_value(get_detail_text(index, (*event.details)[index]), true);
+  }
+  if (event.status) {
+    line.begin_property("status").write_value(get_detail_text(kStatusDetail, *event.status), true);
   }
   output += line.finish_line();
 }

@@ -41,10 +41,13 @@ struct Event {
   std::optional<std::int32_t> amount;
   std::optional<bool> declined;
   std::optional<std::uint8_t> attribute;  // An account's `country`, or a merchant's `category`.
-  // Only the production profile sets the remaining fields.
+  // The standard profile sets none of the remaining fields.
   std::optional<std::uint32_t> risk_score;  // Below kRiskScoreDivisor.
   std::optional<PaymentDetails> details;
   bool has_uuid = false;  // The edge's public id is a UUID that derives from `edge_id`.
+  // Only for a change of a payment in the checkout profile:
+  bool is_conditional = false;  // `if_exists`, without which an upsert must carry the TTL property.
+  std::optional<std::uint8_t> status;  // A rank, as in `details`.
 
   bool operator==(const Event&) const = default;
 };

@@ -19,8 +19,11 @@ constexpr double kDeclinedChangeShare = 0.25;
 // Of the 32,500 changes per second, the hub gets 12,000 and the trending merchant 6,000.
 constexpr double kHubChangeShare = 12'000.0 / 32'500;
 constexpr double kTrendingChangeShare = 6'000.0 / 32'500;
-// At the start of its period, the trending merchant may have no new payment yet.
-constexpr int kMaxTrendingDrawCount = 256;
+// At the start of the stream or of its trend, a merchant may have no new payment yet.
+constexpr int kMaxDrawCount = 256;
+// In the checkout profile: of the changes of a random payment; the new payments of 5 s at peak.
+constexpr double kStatusChangeShare = 0.25;
+constexpr std::uint64_t kRecentPaymentCount = 5ULL * 75'000;
 // A deleted card gets an owner again after this many events.
 constexpr std::uint64_t kCardReuseDelay = 250'000;
 // Up to this size, the stream soon writes to every page of the edges' states.
@@ -34,6 +37,14 @@ Event make_edge_key(const Event& edge, bool is_delete) {
   return key;
 }
 
+// With only random deletes, a payment outlives n times payment_count others with probability e^-n.
+std::uint64_t compute_payment_ring_size(const GraphShape& shape) {
+  constexpr std::uint64_t kMaxNewPaymentCount = 1ULL << 33;
+  const std::uint64_t count = shape.get_size().payment_count;
+  return count +
+         (shape.get_profile().is_checkout ? std::min(63 * count, kMaxNewPaymentCount) : count);
+}
+
 std::uint32_t encode_usage_version(std::uint64_t slot, std::uint32_t version) {
   return version ^ (GraphShape::is_initial_usage(slot) ? 1 : 0);
 }
@@ -44,8 +55,10 @@ EventGenerator::EventGenerator(const GraphShape& shape)
     : shape_(shape),
       size_(shape.get_size()),
       is_production_(shape.get_profile().is_production),
-      payment_ring_size_(2 * size_.payment_count),
+      is_checkout_(shape.get_profile().is_checkout),
+      payment_ring_size_(compute_payment_ring_size(shape)),
       random_(shape.get_seed()),
+      oldest_payment_id_(shape.find_first_unexpired_payment()),
       next_payment_id_(size_.payment_count + 1),
       next_transfer_id_(size_.transfer_count + 1),
       payments_(payment_ring_size_, size_.payment_count <= kMaxDensePaymentCount),
@@ -68,7 +81,7 @@ Event EventGenerator::draw_event(TimestampMs time, double hub_share) {
   }
   const double kind = random_.draw_fraction();
   if (kind < kPaymentInsertOrDeleteLimit) return balance_payments(time);
-  if (kind < kPaymentChangeLimit) return change_payment(draw_payment_to_change());
+  if (kind < kPaymentChangeLimit) return draw_payment_change();
   if (kind < kTransferLimit) {
     Event transfer = shape_.make_transfer(next_transfer_id_++);
     transfer.at = time;
@@ -102,6 +115,11 @@ Event EventGenerator::insert_payment(TimestampMs time) {
   get_payment_state(next_payment_id_) = {};
   Event payment = shape_.make_payment(next_payment_id_++);
   payment.at = time;
+  if (is_checkout_) {
+    payment.declined.reset();
+    get_payment_state(payment.edge_id).status_bits =
+        std::exchange(payment.details.value()[kStatusDetail], kPendingStatus) ^ kPendingStatus;
+  }
   return payment;
 }
 
@@ -111,19 +129,34 @@ Event EventGenerator::delete_payment() {
   // Above scale 1, the other deletes remove fewer of the hub's payments than the stream inserts.
   const double hub_delete_share = kHubPaymentShare - shape_.get_merchant_payment_share(0);
   const double kind = random_.draw_fraction();
-  if (kind < kOldestDeleteShare) {
+  if (kind < kOldestDeleteShare && !is_checkout_) {
     while (!payment) payment = find_live_payment(oldest_payment_id_++);
   } else {
     payment = draw_live_payment(kind >= 1 - hub_delete_share);
   }
   get_payment_state(payment->edge_id).is_deleted = true;
+  while (is_checkout_ && !find_live_payment(oldest_payment_id_)) ++oldest_payment_id_;
   return make_edge_key(*payment, true);
+}
+
+Event EventGenerator::draw_payment_change() {
+  const MerchantClass merchant_class = draw_merchant_class();
+  if (is_checkout_ && random_.draw_below(2) == 0) {
+    if (const auto payment = draw_recent_payment(merchant_class)) return settle_payment(*payment);
+  }
+  return change_payment(merchant_class == MerchantClass::kTrending
+                            ? draw_trending_payment()
+                            : draw_live_payment(merchant_class == MerchantClass::kHub));
 }
 
 Event EventGenerator::change_payment(const Event& payment) {
   PaymentState& state = get_payment_state(payment.edge_id);
   Event change = make_edge_key(payment, false);
-  if (random_.draw_fraction() < kDeclinedChangeShare) {
+  change.is_conditional = is_checkout_;
+  const double kind = random_.draw_fraction();
+  if (is_checkout_ && kind >= 1 - kStatusChangeShare) {
+    change.status = change_status(payment, true);
+  } else if (kind < kDeclinedChangeShare) {
     state.is_declined_inverted = !state.is_declined_inverted;
     change.declined = payment.declined != state.is_declined_inverted;
   } else {
@@ -132,6 +165,26 @@ Event EventGenerator::change_payment(const Event& payment) {
     change.amount = 100 + 2 * random_.draw_below(25'000) + (state.has_odd_amount ? 1 : 0);
   }
   return change;
+}
+
+Event EventGenerator::settle_payment(const Event& payment) {
+  Event change = make_edge_key(payment, false);
+  change.is_conditional = true;
+  change.status = change_status(payment, false);
+  change.declined = payment.declined != get_payment_state(payment.edge_id).is_declined_inverted;
+  return change;
+}
+
+// Returns the new status, which differs from the current one.
+std::uint8_t EventGenerator::change_status(const Event& payment, bool allows_pending) {
+  PaymentState& state = get_payment_state(payment.edge_id);
+  while (true) {
+    const std::uint8_t status = draw_detail_rank(kStatusDetail, random_.draw_bits());
+    const std::uint8_t status_bits = status ^ payment.details.value()[kStatusDetail];
+    if (status_bits == state.status_bits || (status == kPendingStatus && !allows_pending)) continue;
+    state.status_bits = status_bits;
+    return status;
+  }
 }
 
 // The walk also refills the slots that deletes have emptied, which keeps the edge count stable.
@@ -194,17 +247,25 @@ Event EventGenerator::delete_node() {
     }
     CardState& card = cards_.get_mutable_value(index);
     if (card.is_awaiting_owner) continue;
-    const std::uint64_t id_count =
-        next_payment_id_ - std::max<std::uint64_t>(card.first_payment_id, oldest_payment_id_);
-    payment_deficit_ += shape_.get_card_payment_share(index) *
-                        static_cast<double>(size_.payment_count) * static_cast<double>(id_count) /
-                        static_cast<double>(next_payment_id_ - oldest_payment_id_);
+    payment_deficit_ += estimate_card_degree(index);
     card.first_payment_id = next_payment_id_;
     card.is_awaiting_owner = true;
     ++card.deletion_count;
     deleted_cards_.push_back({index, event_count_ + kCardReuseDelay});
     return {.element = Element::kCard, .is_delete = true, .from = index};
   }
+}
+
+double EventGenerator::estimate_card_degree(std::uint32_t card) const {
+  const std::uint64_t first_id = cards_.get_value(card).first_payment_id;
+  const auto payment_count = static_cast<double>(size_.payment_count);
+  const double initial_degree = shape_.get_card_payment_share(card) * payment_count;
+  const auto id_count =
+      static_cast<double>(next_payment_id_ - std::max(first_id, oldest_payment_id_));
+  // Under random deletes, the density of live ids decays exponentially with their age.
+  if (is_checkout_)
+    return initial_degree * (first_id == 0 ? 1 : -std::expm1(-id_count / payment_count));
+  return initial_degree * id_count / static_cast<double>(next_payment_id_ - oldest_payment_id_);
 }
 
 EventGenerator::PaymentState& EventGenerator::get_payment_state(std::uint64_t edge_id) {
@@ -240,7 +301,7 @@ Event EventGenerator::draw_live_payment(bool is_hub_required) {
 Event EventGenerator::draw_trending_payment() {
   const std::uint64_t first_id =
       std::max(oldest_payment_id_, shape_.get_trend_start(next_payment_id_));
-  for (int count = 0; count < kMaxTrendingDrawCount && first_id < next_payment_id_; ++count) {
+  for (int count = 0; count < kMaxDrawCount && first_id < next_payment_id_; ++count) {
     const std::uint64_t edge_id = first_id + random_.draw_below(next_payment_id_ - first_id);
     if (!shape_.is_trending_payment(edge_id)) continue;
     if (const std::optional<Event> payment = find_live_payment(edge_id)) return *payment;
@@ -248,14 +309,30 @@ Event EventGenerator::draw_trending_payment() {
   return draw_live_payment(false);
 }
 
-Event EventGenerator::draw_payment_to_change() {
+std::optional<Event> EventGenerator::draw_recent_payment(MerchantClass merchant_class) {
+  const std::uint64_t first_id = merchant_class == MerchantClass::kTrending
+                                     ? shape_.get_trend_start(next_payment_id_)
+                                     : size_.payment_count + 1;
+  const std::uint64_t id_count = std::min(next_payment_id_ - first_id, kRecentPaymentCount);
+  for (int count = 0; count < kMaxDrawCount && id_count > 0; ++count) {
+    const std::uint64_t edge_id = next_payment_id_ - 1 - random_.draw_below(id_count);
+    if (merchant_class == MerchantClass::kHub && !shape_.is_hub_payment(edge_id)) continue;
+    if ((merchant_class == MerchantClass::kTrending) != shape_.is_trending_payment(edge_id))
+      continue;
+    if (const std::optional<Event> payment = find_live_payment(edge_id)) return payment;
+  }
+  return std::nullopt;
+}
+
+EventGenerator::MerchantClass EventGenerator::draw_merchant_class() {
   const double trending_share = is_production_ ? kTrendingChangeShare : 0;
   const double kind = random_.draw_fraction();
-  if (kind >= 1 - trending_share) return draw_trending_payment();
+  if (kind >= 1 - trending_share) return MerchantClass::kTrending;
   // The hub also gets its share of the uniform draws.
   const double hub_share = shape_.get_merchant_payment_share(0);
-  return draw_live_payment(kind <
-                           (kHubChangeShare - (1 - trending_share) * hub_share) / (1 - hub_share));
+  return kind < (kHubChangeShare - (1 - trending_share) * hub_share) / (1 - hub_share)
+             ? MerchantClass::kHub
+             : MerchantClass::kAny;
 }
 
 // Deletion counts only grow, so the sum changes whenever either endpoint is deleted.

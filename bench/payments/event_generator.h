@@ -26,10 +26,12 @@ class EventGenerator {
   std::uint64_t get_last_payment_id() const { return next_payment_id_ - 1; }
 
  private:
+  enum class MerchantClass : std::uint8_t { kAny, kHub, kTrending };
   struct PaymentState {
     bool is_deleted : 1;
     bool is_declined_inverted : 1;
     bool has_odd_amount : 1;
+    std::uint8_t status_bits : 3;  // The status XOR that of GraphShape::make_payment().
   };
   struct CardState {
     std::uint64_t first_payment_id : 47;  // Earlier payments were removed by a delete_node.
@@ -49,7 +51,10 @@ class EventGenerator {
   Event balance_payments(TimestampMs time);
   Event insert_payment(TimestampMs time);
   Event delete_payment();
+  Event draw_payment_change();
   Event change_payment(const Event& payment);
+  Event settle_payment(const Event& payment);
+  std::uint8_t change_status(const Event& payment, bool allows_pending);
   Event upsert_usage(TimestampMs time);
   Event delete_usage();
   Event change_attribute();
@@ -60,16 +65,19 @@ class EventGenerator {
   std::optional<Event> find_live_payment(std::uint64_t edge_id);
   Event draw_live_payment(bool is_hub_required);
   Event draw_trending_payment();
-  Event draw_payment_to_change();
+  std::optional<Event> draw_recent_payment(MerchantClass merchant_class);
+  MerchantClass draw_merchant_class();
+  double estimate_card_degree(std::uint32_t card) const;
   std::uint32_t compute_usage_version(const Event& usage) const;
 
   const GraphShape& shape_;
   const GraphSize& size_;
   const bool is_production_;
+  const bool is_checkout_;
   const std::uint64_t payment_ring_size_;
   Random random_;
   std::uint64_t event_count_ = 0;
-  std::uint64_t oldest_payment_id_ = 1;
+  std::uint64_t oldest_payment_id_;  // No earlier payment is changed or deleted.
   std::uint64_t next_payment_id_;
   std::uint64_t next_transfer_id_;
   std::uint64_t usage_cursor_ = 0;

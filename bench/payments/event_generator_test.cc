@@ -37,6 +37,8 @@ class GraphModel {
     if (event.amount) stored.amount = event.amount;
     if (event.declined) stored.declined = event.declined;
     if (event.attribute) stored.attribute = event.attribute;
+    if (event.status) stored.details.value()[kStatusDetail] = *event.status;
+    if (event.risk_score) stored.risk_score = event.risk_score;
     const bool is_changed = is_new || stored != previous;
     const ElementType& type = get_element_type(event.element);
     if (type.to && is_new) {
@@ -98,13 +100,21 @@ TEST(GraphShapeTest, HasTheStatedDegreeDistributions) {
   EXPECT_LE(std::ranges::max(device_degrees), 5000);
 }
 
-TEST(EventGeneratorTest, EveryEventChangesTheGraphAndItsSizeStaysConstant) {
-  const GraphShape shape(0.005, 7);
+class EventEffectTest : public testing::TestWithParam<Profile> {};
+
+INSTANTIATE_TEST_SUITE_P(Profiles, EventEffectTest,
+                         testing::Values(Profile{}, Profile{true, 100, true}));
+
+TEST_P(EventEffectTest, EveryEventChangesTheGraphAndItsSizeStaysConstant) {
+  const GraphShape shape(0.005, 7, GetParam());
   GraphModel model(shape);
   EventGenerator generator(shape);
   for (int index = 0; index < 2'000'000; ++index) {
     const Event event = generator.generate_event(kStartTime + index / 250, 0);
-    ASSERT_TRUE(model.apply_event(event)) << "event " << index;
+    // With late times, a refresh may repeat the edge's time by chance.
+    const bool may_repeat =
+        GetParam().is_production && event.at && get_element_type(event.element).name == "USED";
+    ASSERT_TRUE(model.apply_event(event) || may_repeat) << "event " << index;
   }
   const GraphSize& size = shape.get_size();
   EXPECT_NEAR(model.count_elements(Element::kPaid) / size.payment_count, 1, 0.01);

@@ -36,6 +36,8 @@ constexpr std::uint32_t kAccountsPerFlag = 100;
 constexpr double kFlagSpanMs = 3'600'000;
 constexpr double kTransferSpanMs = 1'800'000;
 constexpr double kPaymentSpanMs = 1'200'000;
+// Of both payments and transfers in the checkout profile. It equals their TTL.
+constexpr TimestampMs kCheckoutSpanMs = 30LL * 24 * 3'600'000;
 constexpr std::uint64_t kMaxOutlierMs = 3ULL * 3'600'000;
 // The time in which the peak stream refreshes every USED edge of scale 1 once.
 constexpr double kUsageSpanMs = 195'000;
@@ -240,10 +242,19 @@ std::uint64_t GraphShape::get_payment_event_index(std::uint64_t edge_id) const {
 
 std::uint64_t GraphShape::find_first_recent_payment(TimestampMs age_ms) const {
   const double max_offset_ms = profile_.is_production ? kMaxOutlierMs : 0;
-  const double recent_share =
-      std::clamp((static_cast<double>(age_ms) + max_offset_ms + 1) / kPaymentSpanMs, 0.0, 1.0);
+  const double recent_share = std::clamp(
+      (static_cast<double>(age_ms) + max_offset_ms + 1) / get_payment_span_ms(), 0.0, 1.0);
   return 1 +
          static_cast<std::uint64_t>((1 - recent_share) * static_cast<double>(size_.payment_count));
+}
+
+std::uint64_t GraphShape::find_first_unexpired_payment() const {
+  // Three hours each for the late times, the run, and the margin of find_first_recent_payment().
+  return profile_.is_checkout ? find_first_recent_payment(kCheckoutSpanMs - 3 * kMaxOutlierMs) : 1;
+}
+
+double GraphShape::get_payment_span_ms() const {
+  return profile_.is_checkout ? kCheckoutSpanMs : kPaymentSpanMs;
 }
 
 Event GraphShape::make_initial_event(std::uint64_t index, TimestampMs load_end_time) const {
@@ -271,10 +282,14 @@ Event GraphShape::make_initial_event(std::uint64_t index, TimestampMs load_end_t
   double age_ms = 0;
   if (is_in_section(size_.transfer_count)) {
     event = make_transfer(index + 1);
-    age_ms = kTransferSpanMs * compute_age_fraction(index, size_.transfer_count);
+    age_ms = (profile_.is_checkout ? kCheckoutSpanMs : kTransferSpanMs) *
+             compute_age_fraction(index, size_.transfer_count);
   } else if (is_in_section(size_.payment_count)) {
     event = make_payment(index + 1);
-    age_ms = kPaymentSpanMs * compute_age_fraction(index, size_.payment_count);
+    if (profile_.is_checkout && event.details.value()[kStatusDetail] == kPendingStatus) {
+      event.declined.reset();
+    }
+    age_ms = get_payment_span_ms() * compute_age_fraction(index, size_.payment_count);
   } else {
     // A permutation, because the stride is a prime above the count: devices are not loaded in turn.
     const std::uint64_t usage_index = index * kPrimeStride % size_.usage_count;

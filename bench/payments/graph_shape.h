@@ -79,11 +79,14 @@ class GraphShape {
   std::uint64_t get_payment_event_index(std::uint64_t edge_id) const;
   // Every initial payment with a lower id precedes `load_end_time` by more than `age_ms`.
   std::uint64_t find_first_recent_payment(TimestampMs age_ms) const;
+  // No initial payment from this id on expires within three hours of `load_end_time`.
+  std::uint64_t find_first_unexpired_payment() const;
 
  private:
   enum class Salt : std::uint8_t;
   std::uint64_t compute_hash(Salt salt, std::uint64_t index) const;
   double compute_fraction(Salt salt, std::uint64_t index) const;
+  double get_payment_span_ms() const;
   double get_hub_share(std::uint64_t edge_id) const;
   std::uint32_t get_payment_merchant(std::uint64_t edge_id) const;
 

@@ -56,10 +56,14 @@ PaymentDetails draw_payment_details(std::uint64_t seed) {
   Random random(seed);
   PaymentDetails details{};
   for (std::size_t index = 0; index < details.size(); ++index) {
-    const std::vector<std::uint16_t>& ranks = get_columns()[index].ranks;
-    details[index] = ranks[random.draw_below(ranks.size())];
+    details[index] = draw_detail_rank(index, random.draw_bits());
   }
   return details;
+}
+
+std::uint16_t draw_detail_rank(std::size_t detail_index, std::uint64_t bits) {
+  const std::vector<std::uint16_t>& ranks = get_columns()[detail_index].ranks;
+  return ranks[reduce_to_range(bits, ranks.size())];
 }
 
 std::string_view get_detail_text(std::size_t detail_index, std::uint16_t rank) {

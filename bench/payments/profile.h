@@ -1,4 +1,4 @@
-// The variant of the payments workload. docs/benchmark.md describes both.
+// The variant of the payments workload. docs/benchmark.md describes each.
 #pragma once
 
 #include <cstdint>
@@ -9,9 +9,12 @@ struct Profile {
   bool is_production = false;
   // Production only: accounts without edges are added until this many have a `flagged_at`.
   std::uint32_t flagged_account_count = 1'400'000;
+  // A month of history, pending payments, and all templates in each request. Needs `is_production`.
+  bool is_checkout = false;
 
   // Relative to the repository's root.
   const char* get_schema_path() const {
+    if (is_checkout) return "bench/payments/checkout_schema.json";
     return is_production ? "bench/payments/production_schema.json" : "bench/payments/schema.json";
   }
 };

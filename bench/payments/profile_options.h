@@ -12,9 +12,12 @@ inline void add_profile_options(CLI::App& command, Profile& profile) {
   command
       .add_option_function<std::string>(
           "--profile",
-          [&profile](const std::string& name) { profile.is_production = name == "production"; },
+          [&profile](const std::string& name) {
+            profile.is_production = name != "standard";
+            profile.is_checkout = name == "checkout";
+          },
           "Of the payments workload")
-      ->check(CLI::IsMember({"standard", "production"}));
+      ->check(CLI::IsMember({"standard", "production", "checkout"}));
   command
       .add_option("--flagged-accounts", profile.flagged_account_count, "Of the production profile")
       ->check(CLI::Range(0, 1'000'000'000));

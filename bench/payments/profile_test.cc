@@ -11,11 +11,12 @@ namespace {
 
 constexpr TimestampMs kStartTime = 1'800'000'000'000;
 constexpr Profile kProduction = {.is_production = true};
+constexpr Profile kCheckout = {
+    .is_production = true, .flagged_account_count = 100, .is_checkout = true};
 constexpr int kPeakEventRate = 250'000;
 
-// The expected value is from the generator of version 0.1.0.
-TEST(StandardProfileTest, GeneratesTheEventsOfTheFirstRelease) {
-  const GraphShape shape(0.001, 3);
+std::uint64_t compute_event_hash(const Profile& profile) {
+  const GraphShape shape(0.001, 3, profile);
   EventGenerator generator(shape);
   const std::uint64_t load_count = shape.get_size().count_nodes() + shape.get_size().count_edges();
   std::uint64_t hash = 0;
@@ -26,7 +27,17 @@ TEST(StandardProfileTest, GeneratesTheEventsOfTheFirstRelease) {
     format_json_lines({&event, 1}, index + 1, line);
     for (const char byte : line) hash = hash * kGoldenRatioBits + byte;
   }
-  EXPECT_EQ(hash, 8090388636312729947U);
+  return hash;
+}
+
+// The expected value is from the generator of version 0.1.0.
+TEST(StandardProfileTest, GeneratesTheEventsOfTheFirstRelease) {
+  EXPECT_EQ(compute_event_hash({}), 8090388636312729947U);
+}
+
+// The expected value is from the generator of commit eb34ff64.
+TEST(ProductionProfileTest, GeneratesTheEventsOfEarlierVersions) {
+  EXPECT_EQ(compute_event_hash({true, 100}), 15836560511280221872U);
 }
 
 TEST(StandardProfileTest, KeepsTheMerchantDegreesAndHubRatesAtFullSize) {
@@ -150,6 +161,62 @@ TEST(ProductionProfileTest, HasElevenTemplatesAndVersionFourUuids) {
                         "[0-9a-f]{8}-[0-9a-f]{4}-4[0-9a-f]{3}-[89ab][0-9a-f]{3}-[0-9a-f]{12}"));
   EXPECT_EQ(parse_payment_uuid(uuid), 9'600'000'000);
   EXPECT_EQ(parse_payment_uuid(EdgeIdText(Element::kSent, 1, true).get_text()), std::nullopt);
+}
+
+TEST(CheckoutProfileTest, LoadsThirtyDaysWithPendingPaymentsOfEveryAge) {
+  const GraphShape shape(0.005, 1, kCheckout);
+  std::map<TimestampMs, int> transfer_counts;  // By age in days.
+  std::map<TimestampMs, int> pending_counts;
+  for (std::uint64_t index = 0; index < shape.get_size().count_elements(); ++index) {
+    const Event event = shape.make_initial_event(index, kStartTime);
+    const TimestampMs age_hours = (kStartTime - event.at.value_or(0)) / 3'600'000;
+    if (event.element == Element::kSent) ++transfer_counts[age_hours / 24];
+    if (event.element != Element::kPaid) continue;
+    const bool is_pending =
+        get_detail_text(kStatusDetail, event.details.value()[kStatusDetail]) == "pending";
+    ASSERT_NE(event.declined.has_value(), is_pending);
+    pending_counts[age_hours / 24] += is_pending ? 1 : 0;
+    ASSERT_TRUE(event.edge_id < shape.find_first_unexpired_payment() || age_hours < 30 * 24 - 3);
+  }
+  for (TimestampMs day = 0; day < 30; ++day) {
+    EXPECT_NEAR(transfer_counts[day], 70'000.0 / 30, 20) << day;
+    EXPECT_NEAR(pending_counts[day], 0.146 * 477'000 / 30, 200) << day;
+  }
+}
+
+TEST(CheckoutProfileTest, SettlesRecentPaymentsAndDeletesRandomOnesAtTheStatedRates) {
+  constexpr int kSecondCount = 8;
+  const GraphShape shape(1, 1, kCheckout);
+  EventGenerator generator(shape);
+  std::map<std::string, double> rates;
+  std::vector<double> merchant_rates(shape.get_size().merchant_count);
+  for (int index = 0; index < kSecondCount * kPeakEventRate; ++index) {
+    const Event event = generator.generate_event(kStartTime, 0);
+    if (event.element != Element::kPaid) continue;
+    ASSERT_EQ(event.is_conditional, !event.at && !event.is_delete);
+    std::string action = event.status ? "change status" : "change";
+    if (event.is_delete) {
+      action = event.edge_id < shape.get_size().payment_count / 2 ? "delete old" : "delete new";
+    } else if (event.at) {
+      action = "insert";
+      ASSERT_EQ(event.declined, std::nullopt);
+      ASSERT_EQ(get_detail_text(kStatusDetail, event.details.value()[kStatusDetail]), "pending");
+    } else if (event.status && event.declined) {
+      action = "settle";
+      ASSERT_NE(event.status, kPendingStatus);
+      ASSERT_LT(generator.get_last_payment_id() - event.edge_id, 5 * 75'000);
+    }
+    rates[action] += 1.0 / kSecondCount;
+    merchant_rates[event.to] += 1.0 / kSecondCount;
+  }
+  EXPECT_NEAR(rates["insert"], 75'000, 3750);
+  EXPECT_NEAR(rates["delete old"] / rates["delete new"], 1, 0.05);
+  EXPECT_NEAR(rates["settle"], 16'250, 200);
+  EXPECT_NEAR(rates["change"] + rates["change status"], 16'250, 200);
+  EXPECT_GT(rates["change status"], 1000);
+  std::ranges::sort(merchant_rates, std::greater());
+  EXPECT_NEAR(merchant_rates[0], 20'000, 500);
+  EXPECT_NEAR(merchant_rates[1], 10'000, 200);
 }
 
 }  // namespace

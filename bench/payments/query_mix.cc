@@ -2,12 +2,17 @@
 
 #include <fmt/format.h>
 
+#include "bench/payments/combined_statement.h"
+
 namespace epochgraph::bench {
 namespace {
 
 constexpr std::array<std::size_t, 7> kStandardPercentages = {35, 15, 10, 5, 20, 10, 5};
 constexpr std::array<std::size_t, 11> kProductionPercentages = {25, 10, 10, 5, 15, 10,
                                                                 5,  5,  5,  5, 5};
+// Equal shares, for the programs that run the templates of the checkout profile one at a time.
+constexpr std::array<std::size_t, 16> kCheckoutPercentages = {6, 6, 6, 6, 6, 6, 6, 6,
+                                                              6, 6, 6, 6, 6, 6, 6, 6};
 
 }  // namespace
 
@@ -57,38 +62,77 @@ const std::vector<QueryTemplate>& get_checkout_templates(const Profile& profile)
       {"risky_neighbours",
        "MATCH (:Card {id: $card})-[:USED]->(:Device)<-[:USED]-(a:Account) "
        "WHERE a.risk_score > 0.99 RETURN count(DISTINCT a) AS account_count"},
+      {"card_spending",
+       "MATCH (:Card {id: $card})-[p:PAID]->() "
+       "WHERE p.at > datetime() - duration('P30D') AND p.id <> $payment "
+       "RETURN count(*) AS payment_count, avg(p.amount) AS mean, stDev(p.amount) AS deviation, "
+       "max(p.amount) AS largest"},
+      {"pair_history",
+       "MATCH (:Card {id: $card})-[p:PAID]->(:Merchant {id: $merchant}) "
+       "RETURN count(*) AS payment_count, min(p.at) AS first_at"},
+      {"merchant_settled",
+       "MATCH (:Merchant {id: $merchant})<-[p:PAID]-() "
+       "WHERE p.at > datetime() - duration('P28D') AND p.status = 'settled' "
+       "RETURN count(*) AS payment_count, avg(p.amount / 100.0) AS mean, "
+       "stDev(p.amount) AS deviation"},
+      {"merchant_small_declines",
+       "MATCH (:Merchant {id: $merchant})<-[p:PAID]-() "
+       "WHERE p.at > datetime() - duration('P7D') AND p.id <> $payment "
+       "RETURN avg(CASE WHEN p.declined AND p.amount < 200 THEN 1.0 ELSE 0.0 END) AS ratio"},
+      {"merchant_monthly_cards",
+       "MATCH (:Merchant {id: $merchant})<-[p:PAID]-(c:Card) "
+       "WHERE p.at > datetime() - duration('P28D') "
+       "RETURN count(DISTINCT c) AS card_count"},
   };
   static const std::vector standard_templates(templates.begin(),
                                               templates.begin() + kStandardPercentages.size());
-  return profile.is_production ? templates : standard_templates;
+  static const std::vector production_templates(templates.begin(),
+                                                templates.begin() + kProductionPercentages.size());
+  if (profile.is_checkout) return templates;
+  return profile.is_production ? production_templates : standard_templates;
 }
 
 std::span<const std::size_t> get_checkout_percentages(const Profile& profile) {
+  if (profile.is_checkout) return kCheckoutPercentages;
   if (profile.is_production) return kProductionPercentages;
   return kStandardPercentages;
 }
 
+ParameterSet get_parameter_set(CheckoutQuery kind) {
+  static const std::vector<ParameterSet> sets = [] {
+    std::vector<ParameterSet> result;
+    for (const QueryTemplate& query : get_checkout_templates({.is_checkout = true})) {
+      const auto has_name = [&](const char* name) {
+        return query.text.find(name) != std::string::npos;
+      };
+      result.push_back({has_name("$merchant"), has_name("$card"), has_name("$payment")});
+    }
+    return result;
+  }();
+  return sets[static_cast<std::size_t>(kind)];
+}
+
 void format_query_parameters(const GraphShape& shape, std::optional<CheckoutQuery> kind,
                              std::uint64_t payment_id, std::string& parameters) {
-  const bool is_by_merchant =
-      kind == CheckoutQuery::kMerchantVelocity || kind == CheckoutQuery::kMerchantDistinctCards;
   const bool is_production = shape.get_profile().is_production;
+  const ParameterSet set =
+      kind ? get_parameter_set(*kind) : ParameterSet{is_production, true, true};
   const auto append_parameter = [&](std::string_view name, std::string_view value, bool is_string) {
     const std::string_view quote = is_string ? "\"" : "";
     for (const std::string_view part : {name, quote, value, quote}) parameters += part;
     parameters += ',';
   };
   parameters = "{";
-  if (is_by_merchant || (!kind && is_production)) {
+  if (set.has_merchant) {
     append_parameter(R"("merchant":)",
                      NodeId(Element::kMerchant, shape.make_payment(payment_id).to).get_text(),
                      false);
   }
-  if (!is_by_merchant) {
+  if (set.has_card) {
     append_parameter(R"("card":)",
                      NodeId(Element::kCard, shape.get_payment_card(payment_id)).get_text(), true);
   }
-  if (!kind || kind == CheckoutQuery::kMerchantCardTesting) {
+  if (set.has_payment) {
     append_parameter(R"("payment":)",
                      EdgeIdText(Element::kPaid, payment_id, is_production).get_text(),
                      is_production);
@@ -102,11 +146,9 @@ QueryMix::QueryMix(const GraphShape& shape, const PaymentStream& stream, Payment
       stream_(stream),
       choice_(choice),
       templates_(get_checkout_templates(shape.get_profile())) {
-  if (template_name == kCombinedTemplateName) {
-    QueryTemplate combined{std::string(template_name)};
-    for (const QueryTemplate& part : templates_) combined.combined_texts.push_back(part.text);
-    templates_ = {combined};
-    template_indexes_ = {0};
+  if (template_name == kCombinedTemplateName ||
+      (template_name.empty() && shape.get_profile().is_checkout)) {
+    combine_templates();
     return;
   }
   const std::span<const std::size_t> percentages = get_checkout_percentages(shape.get_profile());
@@ -120,16 +162,29 @@ QueryMix::QueryMix(const GraphShape& shape, const PaymentStream& stream, Payment
   }
 }
 
+// In the checkout profile, a second copy separates the statistics of the hub's requests.
+void QueryMix::combine_templates() {
+  const QueryTemplate combined = {std::string(kCombinedTemplateName),
+                                  format_combined_statement(templates_), templates_};
+  templates_ = {combined};
+  if (!shape_.get_profile().is_checkout) return;
+  templates_[0].name = "other_merchants";
+  templates_.emplace_back(combined).name = "largest_merchant";
+}
+
 bool QueryMix::draw_query(Random& random, Query& query) const {
   const SentPayment payment = choice_ == PaymentChoice::kLastSent
                                   ? stream_.get_last_sent_payment()
                                   : SentPayment{.edge_id = stream_.draw_recent_payment(random)};
   if (payment.edge_id == 0) return false;
-  query.template_index = template_indexes_[random.draw_below(template_indexes_.size())];
   query.min_position = payment.seq;
   std::optional<CheckoutQuery> kind;
-  if (templates_[query.template_index].combined_texts.empty())
+  if (template_indexes_.empty()) {
+    query.template_index = shape_.is_hub_payment(payment.edge_id) ? templates_.size() - 1 : 0;
+  } else {
+    query.template_index = template_indexes_[random.draw_below(template_indexes_.size())];
     kind = CheckoutQuery(query.template_index);
+  }
   format_query_parameters(shape_, kind, payment.edge_id, query.parameters);
   return true;
 }

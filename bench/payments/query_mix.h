@@ -16,22 +16,37 @@ enum class CheckoutQuery : std::uint8_t {
   kLinkedAccounts,
   kMuleChain,
   kRingMerchants,
-  // Only in the production profile:
+  // Not in the standard profile:
   kMerchantVelocity,
   kMerchantDistinctCards,
   kCardHistory,
   kRiskyNeighbours,
+  // Only in the checkout profile:
+  kCardSpending,
+  kPairHistory,
+  kMerchantSettled,
+  kMerchantSmallDeclines,
+  kMerchantMonthlyCards,
 };
 
 const std::vector<QueryTemplate>& get_checkout_templates(const Profile& profile = {});
 std::span<const std::size_t> get_checkout_percentages(const Profile& profile);
+
+struct ParameterSet {
+  bool has_merchant = false;
+  bool has_card = false;
+  bool has_payment = false;
+};
+
+// The parameters that the text of `kind` uses.
+ParameterSet get_parameter_set(CheckoutQuery kind);
 
 // Overwrites `parameters` with the JSON object with which `kind` scores the payment `payment_id`.
 // Without `kind`, it has the parameters of all templates.
 void format_query_parameters(const GraphShape& shape, std::optional<CheckoutQuery> kind,
                              std::uint64_t payment_id, std::string& parameters);
 
-// The template that runs all others in one request.
+// The template that runs all others in one request. It is the default of the checkout profile.
 inline constexpr std::string_view kCombinedTemplateName = "all";
 
 enum class PaymentChoice : std::uint8_t {
@@ -50,11 +65,14 @@ class QueryMix final : public QuerySource {
   bool draw_query(Random& random, Query& query) const override;
 
  private:
+  void combine_templates();
+
   const GraphShape& shape_;
   const PaymentStream& stream_;
   PaymentChoice choice_;
   std::vector<QueryTemplate> templates_;
-  std::vector<std::size_t> template_indexes_;  // Each occurs in proportion to its share.
+  // Each occurs in proportion to its share. Empty if the templates are combined.
+  std::vector<std::size_t> template_indexes_;
 };
 
 }  // namespace epochgraph::bench

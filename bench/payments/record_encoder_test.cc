@@ -11,7 +11,7 @@ namespace epochgraph::bench {
 namespace {
 
 TEST(RecordEncoderTest, EncodesTheSameRecordsAsTheGatewayDoesFromJson) {
-  for (const Profile& profile : {Profile{}, Profile{true, 100}}) {
+  for (const Profile& profile : {Profile{}, Profile{true, 100}, Profile{true, 100, true}}) {
     const Schema schema =
         get_or_throw(parse_schema_json(read_text_file(profile.get_schema_path())));
     const RecordEncoder encoder(schema);

@@ -12,12 +12,17 @@ constexpr std::string_view kFormatName = "epochgraph-timeline-2";
 constexpr std::uint64_t kEventsPerTask = 200'000;
 constexpr std::uint64_t kEventsPerBlock = 256;
 
+int encode_profile(const Profile& profile) {
+  if (profile.is_checkout) return 2;
+  return profile.is_production ? 1 : 0;
+}
+
 }  // namespace
 
 void write_timeline(const std::filesystem::path& path, const Timeline& timeline) {
   std::ofstream file(path);
-  file << fmt::format("{} {} {} {:d} {} {} {}\n", kFormatName, timeline.scale, timeline.seed,
-                      timeline.profile.is_production, timeline.profile.flagged_account_count,
+  file << fmt::format("{} {} {} {} {} {} {}\n", kFormatName, timeline.scale, timeline.seed,
+                      encode_profile(timeline.profile), timeline.profile.flagged_account_count,
                       timeline.load_batches.size(), timeline.stream_batches.size());
   for (const auto* batches : {&timeline.load_batches, &timeline.stream_batches}) {
     for (const BatchRecord& batch : *batches) {
@@ -31,10 +36,13 @@ Timeline read_timeline(const std::filesystem::path& path) {
   std::ifstream file(path);
   Timeline timeline;
   std::string format_name;
+  int profile_code = 0;
   std::size_t load_batch_count = 0;
   std::size_t stream_batch_count = 0;
-  file >> format_name >> timeline.scale >> timeline.seed >> timeline.profile.is_production >>
+  file >> format_name >> timeline.scale >> timeline.seed >> profile_code >>
       timeline.profile.flagged_account_count >> load_batch_count >> stream_batch_count;
+  timeline.profile.is_production = profile_code >= 1;
+  timeline.profile.is_checkout = profile_code == 2;
   for (std::size_t index = 0; file && index < load_batch_count + stream_batch_count; ++index) {
     BatchRecord& batch =
         (index < load_batch_count ? timeline.load_batches : timeline.stream_batches).emplace_back();

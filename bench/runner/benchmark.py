@@ -7,6 +7,7 @@ import sys
 import time
 from concurrent.futures import ThreadPoolExecutor
 
+from .checkout_profile import add_checkout_figures, get_checkout_arguments
 from .cluster import Cluster, LocalCluster, create_directory, discard_cluster, run_command
 from .cpu_pinning import list_client_cpus, pin_driver
 from .driver import get_connection_arguments, measure_run, run_driver
@@ -131,6 +132,9 @@ class Benchmark:
         stored_edge_count = self.graph["edge_count"] * self.graph["replicas"]
         return storage_bytes / stored_edge_count if storage_bytes and stored_edge_count else None
 
+    def is_checkout_profile(self) -> bool:
+        return self.graph.get("profile") == "checkout"
+
     def get_driver_arguments(self, query_rate, event_rate):
         options = self.options
         arguments = ["replay" if options.schema else "run", "--state-dir", self.state_directory]
@@ -138,6 +142,8 @@ class Benchmark:
         for name in ("events", "queries", "template", "hub_rate"):
             if value := getattr(options, name):
                 arguments += ["--" + name.replace("_", "-"), value]
+        if self.is_checkout_profile():
+            arguments += get_checkout_arguments(query_rate, options.driver_args)
         if self.kafka_brokers:
             arguments += ["--kafka-brokers", self.kafka_brokers.addresses]
         if options.protocol != "http":
@@ -192,6 +198,8 @@ class Benchmark:
         run = self.measure_run(arguments, options.seconds, fault if fault_name else None)
         run.update(query_rate=query_rate, event_rate=event_rate)
         run["is_sustained"] = is_sustained(run, options.max_p99_ms)
+        if self.is_checkout_profile():
+            add_checkout_figures(run)
         sizes = [
             self.compute_bytes_per_edge(entry.get("resident_bytes", {})) for entry in run["series"]
         ]
@@ -220,9 +228,7 @@ class Benchmark:
     def collect_report(self):
         self.load_graph()
         if self.kafka_brokers:
-            start_source(
-                self.cluster, self.kafka_brokers.addresses, PROFILE_SCHEMAS[self.options.profile]
-            )
+            start_source(self.cluster, self.kafka_brokers.addresses, self.options.profile)
         (self.state_directory / "samples.jsonl").write_text("")
         event_cost = self.measure_event_cost()
         runs = self.perform_runs()

@@ -17,7 +17,6 @@ from .resource_monitor import ResourceMonitor
 from .system import DRIVER_PROGRAM, BenchmarkError, pin_command
 
 APPLIED_RECORD_METRIC = "epochgraph_replica_applied_records_total"
-QUERY_COUNT_METRIC = "epochgraph_queries_total"
 QUERY_WORK_METRICS = {
     "edges_per_query": "epochgraph_query_edges_total",
     "sub_requests_per_query": "epochgraph_query_sub_requests_total",
@@ -67,7 +66,7 @@ def get_connection_arguments(cluster):
     return ["--url", *cluster.urls] + (["--ca-file", cluster.ca_file] if cluster.ca_file else [])
 
 
-def compute_work_figures(metrics):
+def compute_work_figures(metrics, request_count):
     """metrics holds the growth of each series during the run."""
     totals, record_counts = collections.Counter(), collections.Counter()
     for series, value in metrics.items():
@@ -75,9 +74,8 @@ def compute_work_figures(metrics):
         totals[name] += value
         if name == APPLIED_RECORD_METRIC and (label := re.search(r'partition="\d+"', series)):
             record_counts[label[0]] = max(record_counts[label[0]], value)
-    query_count = totals[QUERY_COUNT_METRIC]
     figures = {
-        name: totals[metric] / query_count if query_count > 0 else None
+        name: totals[metric] / request_count if request_count > 0 else None
         for name, metric in QUERY_WORK_METRICS.items()
     }
     if counts := list(record_counts.values()):
@@ -116,7 +114,8 @@ def measure_run(
     if injector:
         report["fault"] = injector.report
     else:  # A restart resets the counters.
-        report.update(compute_work_figures(cluster.read_metrics() - start_metrics))
+        metrics = cluster.read_metrics() - start_metrics
+        report.update(compute_work_figures(metrics, report["sent_request_count"]))
     for figure in ("query_p99_ms", "answered_p99_ms", "staleness_p99_ms"):
         values = [entry[figure] for entry in report["series"] if entry[figure]]
         report[f"worst_second_{figure}"] = max(values, default=None)

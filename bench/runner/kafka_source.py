@@ -9,7 +9,7 @@ from pathlib import Path
 from typing import Any, Iterator, Optional
 
 from .cluster import Cluster, run_command
-from .system import REPOSITORY_ROOT, BenchmarkError, log_progress
+from .system import PROFILE_SCHEMAS, REPOSITORY_ROOT, BenchmarkError, log_progress
 
 TOPIC = "payments"
 # The oracle needs one total order, so all events are in one partition.
@@ -54,9 +54,29 @@ def open_brokers(brokers: Optional[str], directory: Path) -> Iterator[Optional[B
         yield Brokers(kafka.brokers, kafka)
 
 
-def load_mapping(schema_path: Path) -> list[dict]:
+def adapt_mapping_to_checkout(mapping: list[dict]) -> None:
+    """Adds pending payments, and makes each change of a payment conditional."""
+
+    def find_entry(message_type: str) -> dict:
+        return next(entry for entry in mapping if f"'{message_type}'" in entry["when"])
+
+    properties = find_entry("authorization")["props"]
+    del properties["declined"]
+    review = find_entry("review")
+    review["if_exists"] = find_entry("adjustment")["if_exists"] = True
+    status = {"status": properties["status"]}
+    mapping += [
+        review | {"when": "value.type = 'settlement'", "props": review["props"] | status},
+        review | {"when": "value.type = 'status_change'", "props": status},
+    ]
+
+
+def load_mapping(profile: str) -> list[dict]:
     """Returns the mapping without the properties that only another profile has."""
-    schema, mapping = json.loads(schema_path.read_text()), json.loads(MAPPING_PATH.read_text())
+    schema = json.loads(PROFILE_SCHEMAS[profile].read_text())
+    mapping = json.loads(MAPPING_PATH.read_text())
+    if profile == "checkout":
+        adapt_mapping_to_checkout(mapping)
     for entry in mapping:
         element = (
             schema["edges"][entry["type"]] if "type" in entry else schema["nodes"][entry["label"]]
@@ -70,13 +90,13 @@ def fetch_source_status(cluster: Cluster) -> dict:
     return json.loads(cluster.send_request(SOURCE_PATH))
 
 
-def start_source(cluster: Cluster, brokers: str, schema_path: Path) -> None:
+def start_source(cluster: Cluster, brokers: str, profile: str) -> None:
     definition = {
         "brokers": brokers,
         "topic": TOPIC,
         "start": "earliest",
         "node_deletes": "ordered",
-        "mapping": load_mapping(schema_path),
+        "mapping": load_mapping(profile),
     }
     cluster.send_request(SOURCE_PATH, "PUT", json.dumps(definition).encode())
     deadline = time.monotonic() + START_TIMEOUT_SECONDS

@@ -34,7 +34,7 @@ def add_graph_options(group) -> None:
         "--flagged-accounts",
         type=parse_positive_integer,
         metavar="N",
-        help="of the production profile; fewer load faster (default: 1400000)",
+        help="not of the standard profile; fewer load faster (default: 1400000)",
     )
 
 
@@ -52,7 +52,8 @@ def add_latency_limit_option(group) -> None:
         type=float,
         default=10,
         metavar="MS",
-        help="the query p99 up to which a rate counts as sustained (default: 10)",
+        help="the query p99 up to which a rate counts as sustained "
+        "(default: 10; checkout profile: 20)",
     )
 
 
@@ -83,7 +84,7 @@ def add_workload_options(group):
         type=parse_rates,
         default=[40_000],
         metavar="Q[,Q...]",
-        help="queries/s; one run for each value (default: 40000)",
+        help="queries/s; one run for each value (default: 40000; checkout profile: 30000)",
     )
     add(
         "--event-rate",
@@ -196,6 +197,8 @@ def parse_options(arguments=None):
     add_workload_options(parser.add_argument_group("workload"))
     add_cluster_options(parser.add_argument_group("cluster"))
     add_replay_options(parser.add_argument_group("replay of other files (no oracle)"))
+    if parser.parse_args(arguments).profile == "checkout":
+        parser.set_defaults(query_rate=[30_000], max_p99_ms=20)
     if parser.parse_args(arguments).demo:
         parser.set_defaults(**get_demo_defaults())
     options = parser.parse_args(arguments)

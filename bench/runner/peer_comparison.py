@@ -143,6 +143,8 @@ def parse_options():
         help="passed to `epochgraph config generate`",
     )
     options = parser.parse_args()
+    if options.profile == "checkout":
+        parser.error("no peer has the statements of --profile checkout")
     supported_peers = PEER_NAMES if options.profile == "standard" else ["postgresql"]
     options.peers = options.peers or supported_peers
     if not set(options.peers) <= set(supported_peers):

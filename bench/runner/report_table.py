@@ -98,6 +98,12 @@ def format_details(report):
         "Bytes per edge": f"{get('loading_bytes_per_edge')} when the load ends, "
         f"{get('bytes_per_edge')} before the run, {get('peak_bytes_per_edge')} at peak",
     }
+    if "largest_merchant_p99_ratio" in report:
+        lines["Checkouts"] = (
+            f"{format_percent(report['late_ratio'])} late; p99 of the largest merchant over that "
+            f"of all: {get('largest_merchant_p99_ratio')}; "
+            f"{get('sampled_request_count')} sampled with every feature"
+        )
     if "memory_growth_ratio" in report:
         lines[
             "Memory growth"
@@ -116,6 +122,8 @@ def format_details(report):
     ):
         for code, summary in errors.items():
             lines[prefix + code] = f"{summary['count']:,}; first: {summary['first_message']!r}"
+    for name, counts in report["errors_by_query"].items():
+        lines[f"Errors of {name}:"] = format_pairs(counts)
     lines["Answers"] = (
         f"{get('checked_answers')} checked, {get('wrong_answers')} wrong; "
         f"{format_percent(report.get('large_node_ratio'))} expand a node with 1,000+ edges "

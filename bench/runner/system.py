@@ -14,6 +14,7 @@ DRIVER_PROGRAM = BUILD_DIRECTORY / "epochgraph-bench"
 PROFILE_SCHEMAS = {
     "standard": REPOSITORY_ROOT / "bench" / "payments" / "schema.json",
     "production": REPOSITORY_ROOT / "bench" / "payments" / "production_schema.json",
+    "checkout": REPOSITORY_ROOT / "bench" / "payments" / "checkout_schema.json",
 }
 
 # Below Linux's ephemeral range, so that no outgoing connection takes a chosen port.

@@ -8,6 +8,7 @@ import sys
 from pathlib import Path
 from xml.etree import ElementTree
 
+import pytest
 from harness.cluster import BINARY
 
 ROOT = Path(__file__).resolve().parents[2]
@@ -50,6 +51,21 @@ def test_checks_all_templates_of_the_production_profile_over_bolt_after_a_sharde
     assert report["wrong_answers"] == 0
     assert len(report["checked_by_template"]) == 11
     assert min(report["checked_by_template"].values()) > 0
+
+
+@pytest.mark.parametrize("protocol", ["http", "bolt"])
+def test_checks_every_feature_of_the_checkout_profile(tmp_path: Path, protocol: str) -> None:
+    report = run_benchmark(
+        *(tmp_path, "--profile", "checkout", "--flagged-accounts", 100, "--scale", 0.001),
+        *("--seconds", 2, "--query-rate", 20, "--protocol", protocol),
+        "--driver-args=--timeout-ms 20000 --max-staleness-ms 0 --connections 8",
+    )
+    assert report["wrong_answers"] == 0
+    assert report["sampled_request_count"] == report["answer_count"] > 0
+    assert len(report["checked_by_template"]) == 16
+    assert min(report["checked_by_template"].values()) >= report["answer_count"]
+    assert report["error_ratio"] <= report["late_ratio"] <= 1
+    assert list(report["templates"]) == ["other_merchants", "largest_merchant"]
 
 
 def test_follower_checks_combined_requests_while_its_first_gateway_is_down(start_cluster, tmp_path):
