@@ -5,64 +5,63 @@
 #include "gateway/ingest/stream_state_reader.h"
 #include "gateway/load/load_coordinator.h"
 #include "gateway/query/partition_exporter.h"
-#include "gateway/query/query_coordinator.h"
+#include "gateway/shared_gateway_state.h"
 #include "gateway/status/gateway_directory.h"
 #include "gateway/status/link_monitor.h"
 #include "gateway/status/status_summary.h"
-#include "gateway/status/storage_connector.h"
 #include "gateway/view/restore_state.h"
 #include "gateway/view/sequencer_discovery.h"
 #include "io/loop_visit.h"
 
 namespace epochgraph {
 
-// The order matters: listeners of the view run in construction order, and the dispatcher must
-// know an epoch's placement before the coordinator starts a query at it.
+// Listeners of the view run in construction order.
 struct Gateway::Components {
   const ServerContext context;
   const GatewaySettings settings;
-  Gateway* const primary;  // Null in the primary.
-  std::vector<Gateway*> workers;
-  SharedCounter connecting_worker_count;
-  GatewayMetrics metrics{};
-  ClusterView view{context, settings, primary != nullptr ? &primary->components_->view : nullptr};
-  ConcurrencyLimit concurrency_limit{settings};
-  ReadDispatcher dispatcher{context, settings, view, metrics};
-  PauseDetector pause_detector{context, view};
-  QueryCoordinator coordinator{context.loop, settings,          view,   pause_detector,
-                               dispatcher,   concurrency_limit, metrics};
+  IngestMetrics metrics{};
+  ClusterFollower follower{context, settings};
+  ClusterView& view = follower.get_view();
+  SharedGatewayState shared{follower.get_publisher(),
+                            std::bind_front(&Components::fetch_bolt_routes, this)};
+  QueryFrontend frontend{context, settings, view, shared};
+  ReadDispatcher& dispatcher = frontend.get_dispatcher();
   PartitionExporter exporter{context.loop, view, dispatcher};
-  StreamStateReader stream_state_reader{context, view};
+  StreamStateReader stream_state_reader{context, follower};
   ViewWaiters waiters{context.loop, view};
-  LeaderSubmitter submitter{context, view};
+  LeaderSubmitter submitter{context, follower};
   LoadCoordinator loads{context, settings, view, waiters, submitter};
-  Ingester ingester{context.loop, settings,   view,    waiters,
-                    submitter,    dispatcher, metrics, context.memory};
-  StorageConnector connector{context, view};
-  StatusCollector collector{context, view, [this](ServerId server) {
-                              dispatcher.record_activity(server, context.loop.get_time());
-                              connector.finish_attempt(server);
-                            }};
-  // Only the primary has these three.
-  std::optional<GatewayDirectory> directory;
-  std::optional<LinkMonitor> link_monitor;
-  std::optional<SequencerDiscovery> discovery;
+  Ingester ingester{context.loop, settings,   follower, waiters,
+                    submitter,    dispatcher, metrics,  context.memory};
+  StatusCollector collector{context, follower};
+  LinkMonitor link_monitor{context, view};
+  SequencerDiscovery discovery{context, follower};
+  GatewayDirectory directory;
   bool is_stopping = false;
   absl::AnyInvocable<void(std::vector<std::string>&)> problem_reporter;
 
   Components(const ServerContext& server_context, const GatewaySettings& gateway_settings,
-             Gateway* primary_gateway)
-      : context(server_context), settings(gateway_settings), primary(primary_gateway) {}
+             const Gateway& gateway)
+      : context(server_context),
+        settings(gateway_settings),
+        directory(context, follower, frontend.get_freshness(),
+                  [&gateway] { return gateway.check_readiness().is_ok(); }) {}
 
-  // Calls `visitor` with this gateway's coordinator and with each worker's, on its loop.
+  // Calls `visitor` with each front end, on its loop.
   template <typename Visitor>
-  void visit_coordinators(const Visitor& visitor, Task completion) {
-    visitor(coordinator);
+  void visit_frontends(const Visitor& visitor, Task completion) {
+    visitor(frontend);
+    const std::span workers = std::span(shared.frontends).subspan(1);
     if (workers.empty()) return completion();
-    visit_on_loops(
-        context.loop, std::span(workers),
-        [visitor](Gateway& worker) { visitor(worker.components_->coordinator); },
-        std::move(completion));
+    visit_on_loops(context.loop, workers, visitor, std::move(completion));
+  }
+
+  void fetch_bolt_routes(EventLoop& caller, absl::AnyInvocable<void(BoltRoutes)> callback) const {
+    run_on_loop(caller, context.loop, [this, &caller, callback = std::move(callback)]() mutable {
+      run_on_loop(context.loop, caller,
+                  [routes = directory.list_bolt_routes(),
+                   callback = std::move(callback)]() mutable { callback(std::move(routes)); });
+    });
   }
 
   MonotonicTime compute_deadline(Duration timeout) const {
@@ -70,27 +69,8 @@ struct Gateway::Components {
   }
 };
 
-Gateway::Gateway(const ServerContext& context, const GatewaySettings& settings, Gateway* primary)
-    : components_(std::make_unique<Components>(context, settings, primary)) {
-  Components& parts = *components_;
-  if (primary == nullptr) {
-    parts.link_monitor.emplace(parts.context, parts.view);
-    parts.discovery.emplace(parts.context, parts.view);
-    parts.directory.emplace(parts.context, parts.view, parts.pause_detector,
-                            [this] { return check_readiness().is_ok(); });
-    return;
-  }
-  Components& primary_parts = *primary->components_;
-  primary_parts.workers.push_back(this);
-  parts.coordinator.share_limits_with(primary_parts.coordinator);
-  SharedCounter& connecting_count = parts.connecting_worker_count;
-  connecting_count.share_total_with(primary_parts.connecting_worker_count);
-  connecting_count.add_amount(1);
-  parts.view.add_listener([&parts, &connecting_count] {
-    if (parts.connector.is_finished())
-      connecting_count.add_amount(-connecting_count.get_own_amount());
-  });
-}
+Gateway::Gateway(const ServerContext& context, const GatewaySettings& settings)
+    : components_(std::make_unique<Components>(context, settings, *this)) {}
 
 Gateway::~Gateway() = default;
 
@@ -102,11 +82,12 @@ Status Gateway::start() {
                       "the gateway settings probe_interval_ms, max_concurrent_queries and "
                       "max_low_priority_queries must be at least 1");
   }
-  components_->dispatcher.start();
+  components_->frontend.set_report_handler(
+      std::bind_front(&StatusCollector::handle_report, &components_->collector));
   components_->submitter.start();
   components_->stream_state_reader.start();
   components_->collector.start();
-  components_->view.start();
+  components_->follower.start();
   return {};
 }
 
@@ -114,14 +95,8 @@ void Gateway::collect_metrics(MetricSamples& samples) const {
   const Components& parts = *components_;
   MetricWriter writer(samples);
   parts.metrics.write_metrics(writer);
-  parts.coordinator.write_metrics(writer);
-  if (parts.primary == nullptr) write_view_metrics(parts.view, get_loop().get_time(), writer);
-  writer.add_gauge("query_concurrency_limit", "Queries that may execute at once.",
-                   parts.workers.empty() ? parts.concurrency_limit.get_limit() : 0);
-  writer.add_gauge("query_hedge_delay_seconds", "Wait before a read is hedged.",
-                   std::chrono::duration<double>(parts.dispatcher.get_hedge_delay()).count());
-  writer.add_gauge("query_avoided_replicas", "Replicas that recently failed a read or were slow.",
-                   parts.dispatcher.get_avoided_replica_count());
+  parts.frontend.collect_metrics(samples, /*has_clients=*/parts.shared.frontends.size() == 1);
+  write_view_metrics(parts.follower, get_freshness(), get_loop().get_time(), writer);
   writer.add_gauge("ingest_pending_bytes", "Events that the sequencers have not yet accepted.",
                    parts.ingester.get_pending_bytes());
   writer.add_counter("ingest_resends_total", "Batches and commands sent to a leader again.",
@@ -189,27 +164,11 @@ void Gateway::fetch_stream_progress(std::string stream, Duration timeout, Stream
       std::move(stream), components_->compute_deadline(timeout), std::move(callback));
 }
 
-SessionPtr Gateway::create_session() { return std::make_shared<Session>(); }
-
-void Gateway::close_session(Session& session) { session.mark_closed(); }
-
-bool Gateway::refuse_before_parsing(const Session& session) {
-  return components_->coordinator.refuse_before_parsing(session);
-}
-
-void Gateway::execute_queries(QueryRequest request, QueryCallback callback) {
-  components_->coordinator.execute_queries(request, callback);
-}
-
-void Gateway::interrupt_query(const Session& session) {
-  components_->coordinator.interrupt_query(session);
-}
-
 void Gateway::list_queries(absl::AnyInvocable<void(std::vector<RunningQuery>)> callback) {
   const auto queries = std::make_shared<std::vector<RunningQuery>>();
-  components_->visit_coordinators(
-      [queries](const QueryCoordinator& coordinator) {
-        std::ranges::move(coordinator.list_queries(), std::back_inserter(*queries));
+  components_->visit_frontends(
+      [queries](const QueryFrontend& frontend) {
+        std::ranges::move(frontend.list_queries(), std::back_inserter(*queries));
       },
       [queries, callback = std::move(callback)]() mutable {
         std::ranges::stable_sort(*queries, std::greater(), &RunningQuery::elapsed);
@@ -220,9 +179,9 @@ void Gateway::list_queries(absl::AnyInvocable<void(std::vector<RunningQuery>)> c
 
 void Gateway::cancel_query(std::uint64_t id, absl::AnyInvocable<void(bool)> callback) {
   const auto is_found = std::make_shared<bool>(false);
-  components_->visit_coordinators(
-      [id, is_found](QueryCoordinator& coordinator) {
-        *is_found = *is_found || coordinator.cancel_query(id);
+  components_->visit_frontends(
+      [id, is_found](QueryFrontend& frontend) {
+        *is_found = *is_found || frontend.cancel_query(id);
       },
       [is_found, callback = std::move(callback)]() mutable { callback(*is_found); });
 }
@@ -248,48 +207,16 @@ void Gateway::lease_epoch(const EpochLease& lease) {
 
 void Gateway::fetch_status(absl::AnyInvocable<void(ClusterSummary)> callback,
                            std::string stream_prefix) {
-  if (Gateway* primary = components_->primary) {
-    auto return_summary = [&loop = get_loop(),
-                           callback = std::move(callback)](ClusterSummary summary) mutable {
-      loop.post_task([callback = std::move(callback), summary = std::move(summary)]() mutable {
-        callback(std::move(summary));
-      });
-    };
-    return primary->get_loop().post_task([primary, return_summary = std::move(return_summary),
-                                          stream_prefix = std::move(stream_prefix)]() mutable {
-      primary->fetch_status(std::move(return_summary), std::move(stream_prefix));
-    });
-  }
   components_->collector.gather_reports(
       StatusCollector::Content::kStatus,
       [this, stream_prefix = std::move(stream_prefix),
        callback = std::move(callback)](std::shared_ptr<const ClusterReports> reports) mutable {
-        ClusterSummary summary = summarize_cluster(components_->view, *reports,
+        ClusterSummary summary = summarize_cluster(components_->follower, get_freshness(), *reports,
                                                    components_->ingester.get_stream_errors(),
                                                    stream_prefix, get_loop().get_time());
         if (components_->problem_reporter) components_->problem_reporter(summary.problems);
         callback(std::move(summary));
       });
-}
-
-void Gateway::fetch_bolt_routes(absl::AnyInvocable<void(BoltRoutes)> callback) {
-  if (Gateway* primary = components_->primary) {
-    auto return_routes = [&loop = get_loop(),
-                          callback = std::move(callback)](BoltRoutes routes) mutable {
-      loop.post_task([callback = std::move(callback), routes = std::move(routes)]() mutable {
-        callback(std::move(routes));
-      });
-    };
-    return primary->get_loop().post_task(
-        [primary, return_routes = std::move(return_routes)]() mutable {
-          primary->fetch_bolt_routes(std::move(return_routes));
-        });
-  }
-  const GatewayDirectory& directory = *components_->directory;
-  if (directory.is_enabled()) return callback(directory.list_bolt_routes());
-  fetch_status([&directory, callback = std::move(callback)](const ClusterSummary& summary) mutable {
-    callback(directory.list_bolt_routes(summary));
-  });
 }
 
 void Gateway::fetch_metrics(bool is_local_only, absl::AnyInvocable<void(MetricSamples)> callback) {
@@ -315,7 +242,7 @@ void Gateway::fetch_metrics(bool is_local_only, absl::AnyInvocable<void(MetricSa
 // stall must not take all gateways out of a load balancer. It only delays the first readiness.
 Status Gateway::check_readiness() const {
   const ClusterView& view = components_->view;
-  const EpochTimeline& timeline = view.get_timeline();
+  const EpochTimeline& timeline = get_timeline();
   const MonotonicTime now = get_loop().get_time();
   const ServerDescriptor* self = view.get_topology().find_server(components_->context.server_id);
   if (components_->is_stopping)
@@ -331,14 +258,13 @@ Status Gateway::check_readiness() const {
     return make_error(ErrorCode::kUnavailable, "this gateway has not yet seen an epoch close");
   }
   RETURN_IF_ERROR(check_restore_is_complete(timeline));
-  if (!components_->connector.is_finished() ||
-      components_->connecting_worker_count.get_total() > 0) {
+  if (components_->shared.connecting_count.get_total() > 0) {
     return make_error(ErrorCode::kUnavailable, "this gateway is connecting to the storage nodes");
   }
   // When a stall ends, the closed epoch is old until the log records the close of the durable one.
   const Epoch epoch =
       timeline.is_closing_stalled(now) ? timeline.get_newest_epoch() : timeline.get_durable_epoch();
-  const std::optional<std::int64_t> age_ms = view.get_freshness().compute_age_ms(epoch, now);
+  const std::optional<std::int64_t> age_ms = get_freshness().find_epoch_age_ms(epoch, now);
   if (age_ms && *age_ms <= components_->settings.max_ready_age_ms) return {};
   const std::string problem = view.describe_problem();
   return make_error(ErrorCode::kUnavailable, "no epoch is within max_ready_age_ms ({}){}{}",
@@ -347,15 +273,27 @@ Status Gateway::check_readiness() const {
 
 void Gateway::mark_stopping() { components_->is_stopping = true; }
 
-bool Gateway::is_link_faulty() const { return components_->link_monitor->is_link_faulty(); }
+bool Gateway::is_link_faulty() const { return components_->link_monitor.is_link_faulty(); }
 
 void Gateway::set_link_fault_handler(Task handler) {
-  components_->link_monitor->set_fault_handler(std::move(handler));
+  components_->link_monitor.set_fault_handler(std::move(handler));
 }
 
 CatalogPtr Gateway::get_catalog() const { return components_->view.get_configured_catalog(); }
 
 EventLoop& Gateway::get_loop() const { return components_->context.loop; }
+
+QueryFrontend& Gateway::get_frontend() { return components_->frontend; }
+
+SharedGatewayState& Gateway::get_shared_state() { return components_->shared; }
+
+const ClusterFollower& Gateway::get_follower() const { return components_->follower; }
+
+const EpochTimeline& Gateway::get_timeline() const { return get_follower().get_timeline(); }
+
+const FreshnessMonitor& Gateway::get_freshness() const {
+  return components_->frontend.get_freshness();
+}
 
 const ClusterView& Gateway::get_view() const { return components_->view; }
 

@@ -1,11 +1,7 @@
-// The gateway role: ingestion, query coordination and cluster status, behind a callback interface
-// that every client protocol shares. It keeps no durable state.
+// The gateway role of a process: it follows the sequencers, and serves ingestion, commands, backups
+// and the cluster's status. It keeps no durable state. Queries go to the QueryFrontend of a loop.
 //
-// A process has one primary gateway, on its main loop. Each worker has a further one, which serves
-// only execute_queries, refuse_before_parsing, fetch_status, fetch_bolt_routes and get_catalog,
-// and shares the primary's view of the cluster and its limits.
-//
-// Threads: the event loop's.
+// Threads: the main loop's.
 // Callbacks: each is called exactly once, before the request's timeout, possibly from inside the
 // call that received it. Pending callbacks are destroyed uncalled with the gateway.
 #pragma once
@@ -20,7 +16,7 @@
 #include "base/metrics.h"
 #include "gateway/gateway_settings.h"
 #include "gateway/ingest/ingest_types.h"
-#include "gateway/query/query_types.h"
+#include "gateway/query_frontend.h"
 #include "gateway/status/cluster_status.h"
 #include "rpc/gateway_messages.h"
 #include "rpc/read_messages.h"
@@ -29,15 +25,14 @@
 
 namespace epochgraph {
 
-class ClusterView;
+class ClusterFollower;
+class EpochTimeline;
 class LeaderSubmitter;
 class LoadCoordinator;
 
 class Gateway {
  public:
-  // A worker's gateway is constructed before the loop of `primary` runs.
-  Gateway(const ServerContext& context, const GatewaySettings& settings,
-          Gateway* primary = nullptr);
+  Gateway(const ServerContext& context, const GatewaySettings& settings);
   ~Gateway();
   Gateway(const Gateway&) = delete;
   Gateway& operator=(const Gateway&) = delete;
@@ -59,15 +54,10 @@ class Gateway {
   // The positions are at least those that any gateway reported before the call.
   void fetch_stream_progress(std::string stream, Duration timeout, StreamCallback callback);
 
-  static SessionPtr create_session();
-  // The client has disconnected, so its long queries are cancelled.
-  static void close_session(Session& session);
-  // True if the session's next request would be refused as kThrottled, assuming that its timeout
-  // is that of the last one. The caller then refuses it, which saves the cost of parsing it.
-  bool refuse_before_parsing(const Session& session);
-  void execute_queries(QueryRequest request, QueryCallback callback);
-  // Ends the session's latest request with kCancelled, unless it has ended.
-  void interrupt_query(const Session& session);
+  // The main loop's.
+  QueryFrontend& get_frontend();
+  // For the construction of a worker's view and front end.
+  SharedGatewayState& get_shared_state();
   // Both include the workers' requests. The oldest is listed first.
   void list_queries(absl::AnyInvocable<void(std::vector<RunningQuery>)> callback);
   // Ends the request with kCancelled. Reports false if no such request is running.
@@ -89,7 +79,6 @@ class Gateway {
   // It lists only streams whose names start with `stream_prefix`.
   void fetch_status(absl::AnyInvocable<void(ClusterSummary)> callback,
                     std::string stream_prefix = {});
-  void fetch_bolt_routes(absl::AnyInvocable<void(BoltRoutes)> callback);
   // The metrics of every server that answers, or only of this one, each with the label "node".
   void fetch_metrics(bool is_local_only, absl::AnyInvocable<void(MetricSamples)> callback);
   // Succeeds if this gateway can answer queries with fresh data; the error names the cause.
@@ -104,8 +93,12 @@ class Gateway {
   CatalogPtr get_catalog() const;
   EventLoop& get_loop() const;
 
-  // For sources, which write offset streams and metadata.
+  const ClusterFollower& get_follower() const;
   const ClusterView& get_view() const;
+  const EpochTimeline& get_timeline() const;
+  const FreshnessMonitor& get_freshness() const;
+
+  // For sources, which write offset streams and metadata.
   LeaderSubmitter& get_submitter();
   // `reporter` appends to the problems of each status.
   void set_problem_reporter(absl::AnyInvocable<void(std::vector<std::string>&)> reporter);

@@ -5,7 +5,7 @@ namespace {
 
 // Every listed code starts at 0, so that a rate() over it sees the first error.
 void write_error_counts(MetricWriter& writer, std::string_view name, std::string_view help,
-                        GatewayMetrics::ErrorCounts counts) {
+                        ErrorCounts counts) {
   for (const ErrorCode code : {ErrorCode::kThrottled, ErrorCode::kUnavailable,
                                ErrorCode::kDeadlineExceeded, ErrorCode::kInternal}) {
     counts.try_emplace(get_error_name(code), 0);
@@ -17,7 +17,7 @@ void write_error_counts(MetricWriter& writer, std::string_view name, std::string
 
 }  // namespace
 
-void GatewayMetrics::write_metrics(MetricWriter& writer) const {
+void QueryMetrics::write_metrics(MetricWriter& writer) const {
   writer.add_counter("queries_total", "Queries that ended, with a result or an error.",
                      query_count);
   write_error_counts(writer, "query_errors_total", "Queries that failed, by error code.",
@@ -44,6 +44,9 @@ void GatewayMetrics::write_metrics(MetricWriter& writer) const {
                      retried_read_count);
   writer.add_counter("query_refusals_total", "Sub-requests that a replica refused.",
                      refused_read_count);
+}
+
+void IngestMetrics::write_metrics(MetricWriter& writer) const {
   writer.add_counter("ingest_events_total", "Events of accepted requests, replays included.",
                      submitted_event_count);
   write_error_counts(writer, "ingest_errors_total",

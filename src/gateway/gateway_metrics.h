@@ -9,10 +9,11 @@
 
 namespace epochgraph {
 
-struct GatewayMetrics {
-  // By the error's name in the public interface.
-  using ErrorCounts = std::map<std::string_view, std::uint64_t>;
+// By the error's name in the public interface.
+using ErrorCounts = std::map<std::string_view, std::uint64_t>;
 
+// Of one QueryFrontend.
+struct QueryMetrics {
   std::uint64_t query_count = 0;
   std::uint64_t unclosed_query_count = 0;
   std::uint64_t low_priority_query_count = 0;
@@ -28,6 +29,10 @@ struct GatewayMetrics {
   std::uint64_t retried_read_count = 0;
   std::uint64_t refused_read_count = 0;
 
+  void write_metrics(MetricWriter& writer) const;
+};
+
+struct IngestMetrics {
   std::uint64_t submitted_event_count = 0;
   ErrorCounts ingest_error_counts;
   LatencyHistogram ingest_latency;

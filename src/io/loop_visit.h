@@ -7,6 +7,11 @@
 
 namespace epochgraph {
 
+// Runs `task` at once if `target` is the caller's loop `current`, and otherwise posts it.
+inline void run_on_loop(const EventLoop& current, EventLoop& target, Task task) {
+  &current == &target ? task() : target.post_task(std::move(task));
+}
+
 // Calls `visitor(*member)` on `member->get_loop()` for one of `members` after another, and then
 // `completion` on `origin`. The elements of `members` outlive the loops' tasks.
 template <typename MemberPointer, typename Visitor>

@@ -8,7 +8,7 @@
 #include <memory>
 
 #include "gateway/gateway.h"
-#include "gateway/view/cluster_view.h"
+#include "gateway/view/cluster_follower.h"
 #include "io/epoll_event_loop.h"
 #include "kafka/reader/reader_channel.h"
 #include "kafka/source_settings.h"
@@ -24,7 +24,7 @@ struct SourceContext {
   const SourceSettings& settings;
   SourceKeyring keyring;
 
-  const EpochTimeline& get_timeline() const { return gateway.get_view().get_timeline(); }
+  const EpochTimeline& get_timeline() const { return gateway.get_timeline(); }
 };
 
 // Of the batches that this gateway has seen accepted.

@@ -1,5 +1,6 @@
 #include "kafka/source_status.h"
 
+#include "gateway/freshness/freshness_monitor.h"
 #include "kafka/reader/quarantine.h"
 
 namespace epochgraph {
@@ -35,9 +36,9 @@ void append_missing_declarations(const SourceState& source, std::size_t partitio
 
 }  // namespace
 
-SourceStatus compute_source_status(const ClusterView& view, const SourceState& source,
+SourceStatus compute_source_status(const Gateway& gateway, const SourceState& source,
                                    MonotonicTime now) {
-  const EpochTimeline& timeline = view.get_timeline();
+  const EpochTimeline& timeline = gateway.get_timeline();
   const SourceProgress& progress = source.progress;
   SourceStatus status{.state = progress.end_offsets.empty() ? "starting" : "running"};
   if (!source.lease.halt_cause.empty()) {
@@ -49,24 +50,24 @@ SourceStatus compute_source_status(const ClusterView& view, const SourceState& s
       source, read_positions(timeline, source.name, timeline.get_saved_epoch()));
   status.next_offsets.resize(std::max(status.next_offsets.size(), progress.end_offsets.size()));
   status.lag_offsets = compute_lag(status.next_offsets, progress.end_offsets);
-  status.lag_ms = compute_watermark_age_ms(progress.watermark, view.get_freshness(), now);
+  status.lag_ms = gateway.get_freshness().find_source_lag_ms(progress.watermark, now);
   return status;
 }
 
-bool needs_mapping_review(const ClusterView& view, const SourceDefinition& definition) {
+bool needs_mapping_review(const Gateway& gateway, const SourceDefinition& definition) {
   return definition.is_legacy && !definition.mapping.empty() &&
-         view.get_timeline().get_newest_catalog()->cluster_version >= kFourthClusterVersion;
+         gateway.get_timeline().get_newest_catalog()->cluster_version >= kFourthClusterVersion;
 }
 
-void append_source_problems(const ClusterView& view, MonotonicTime now,
+void append_source_problems(const Gateway& gateway, MonotonicTime now,
                             std::vector<std::string>& problems) {
-  for (const std::string& name : list_source_names(view.get_timeline())) {
-    const Result<SourceState> source = read_source(view.get_timeline(), name);
+  for (const std::string& name : list_source_names(gateway.get_timeline())) {
+    const Result<SourceState> source = read_source(gateway.get_timeline(), name);
     if (!source) {
       problems.push_back(fmt::format("source {}: {}", name, source.get_error().message));
       continue;
     }
-    const SourceStatus status = compute_source_status(view, *source, now);
+    const SourceStatus status = compute_source_status(gateway, *source, now);
     if (!status.error.empty()) {
       problems.push_back(fmt::format("source {} is {}: {}", name, status.state, status.error));
     } else if (source->definition.counts_toward_age && !status.lag_ms) {
@@ -76,13 +77,13 @@ void append_source_problems(const ClusterView& view, MonotonicTime now,
       problems.push_back(fmt::format("source {} lags by {} ms", name, *status.lag_ms));
     }
     append_missing_declarations(*source, status.next_offsets.size(), problems);
-    if (needs_mapping_review(view, source->definition)) {
+    if (needs_mapping_review(gateway, source->definition)) {
       problems.push_back(fmt::format(
           "source {0} has a migrated mapping, which treats fields as optional; review it with "
           "`epochgraph source show {0}`, and put it again",
           name));
     }
-    const MetadataTable& metadata = view.get_timeline().get_metadata();
+    const MetadataTable& metadata = gateway.get_timeline().get_metadata();
     if (const std::int64_t count = count_quarantined_messages(metadata, name)) {
       problems.push_back(fmt::format(
           "source {0} has quarantined {1} of its messages, which the graph lacks; review them, and "

@@ -5,7 +5,7 @@
 #include <string>
 #include <vector>
 
-#include "gateway/view/cluster_view.h"
+#include "gateway/gateway.h"
 #include "kafka/state/source_records.h"
 
 namespace epochgraph {
@@ -18,13 +18,13 @@ struct SourceStatus {
   std::optional<std::int64_t> lag_ms;  // Absent if this gateway has not seen it catch up.
 };
 
-SourceStatus compute_source_status(const ClusterView& view, const SourceState& source,
+SourceStatus compute_source_status(const Gateway& gateway, const SourceState& source,
                                    MonotonicTime now);
 // True if the mapping is migrated, and a PUT can replace it with one in the current language.
-bool needs_mapping_review(const ClusterView& view, const SourceDefinition& definition);
+bool needs_mapping_review(const Gateway& gateway, const SourceDefinition& definition);
 // Describes each source that is halted, retrying or lagging, has quarantined messages, or needs a
 // declaration or a review.
-void append_source_problems(const ClusterView& view, MonotonicTime now,
+void append_source_problems(const Gateway& gateway, MonotonicTime now,
                             std::vector<std::string>& problems);
 
 }  // namespace epochgraph

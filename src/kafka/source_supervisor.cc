@@ -29,7 +29,7 @@ Status SourceSupervisor::start() {
                       kMinFailoverTimeout / 1ms);
   }
   context_.gateway.set_problem_reporter([this](std::vector<std::string>& problems) {
-    append_source_problems(context_.gateway.get_view(), context_.loop.get_time(), problems);
+    append_source_problems(context_.gateway, context_.loop.get_time(), problems);
   });
   run_tick();
   return {};
@@ -168,15 +168,15 @@ void SourceSupervisor::request_takeover(const SourceState& source, Watch& watch,
 
 void SourceSupervisor::collect_metrics(MetricSamples& samples) const {
   MetricWriter writer(samples);
-  const ClusterView& view = context_.gateway.get_view();
+  const Gateway& gateway = context_.gateway;
   writer.add_counter("source_takeovers_total", "Sources that this gateway has taken over.",
                      takeover_count_);
   writer.add_gauge("source_metadata_bytes", "Replicated metadata, limited by max_quarantine_bytes.",
-                   view.get_timeline().get_metadata().get_byte_count());
+                   gateway.get_timeline().get_metadata().get_byte_count());
   for (const auto& [name, watch] : watches_) {
-    const Result<SourceState> source = read_source(view.get_timeline(), name);
+    const Result<SourceState> source = read_source(gateway.get_timeline(), name);
     if (!source) continue;
-    const SourceStatus status = compute_source_status(view, *source, context_.loop.get_time());
+    const SourceStatus status = compute_source_status(gateway, *source, context_.loop.get_time());
     const MetricLabels labels{{"source", name}};
     writer.add_counter("source_events_total", "Events that this gateway has consumed.",
                        watch.counters->event_count, labels);
@@ -189,9 +189,9 @@ void SourceSupervisor::collect_metrics(MetricSamples& samples) const {
                          watch.counters->match_counts[index],
                          {{"source", name}, {"entry", std::to_string(index)}});
     }
-    writer.add_gauge("source_quarantined_messages",
-                     "Messages that the source has passed without applying them.",
-                     count_quarantined_messages(view.get_timeline().get_metadata(), name), labels);
+    writer.add_gauge(
+        "source_quarantined_messages", "Messages that the source has passed without applying them.",
+        count_quarantined_messages(gateway.get_timeline().get_metadata(), name), labels);
     writer.add_gauge("source_consuming", "Whether this gateway consumes the source.",
                      watch.consumer && source->lease.halt_cause.empty(), labels);
     writer.add_gauge("source_halted", "Whether the source is halted.",

@@ -10,11 +10,11 @@ namespace epochgraph {
 
 struct ClientServers {
   // The arguments outlive this object.
-  ClientServers(EpollEventLoop& event_loop, Gateway& gateway, HttpApi& api,
+  ClientServers(EpollEventLoop& event_loop, QueryFrontend& frontend, HttpApi& api,
                 const AccessControl& access_control, const NodeSettings& settings)
       : loop(event_loop),
         http(loop, settings.http, [&api] { return api.create_session(); }),
-        bolt(loop, {gateway, access_control, settings.bolt}) {}
+        bolt(loop, {frontend, access_control, settings.bolt}) {}
 
   // May be called from any thread.
   EpollEventLoop& get_loop() const { return loop; }

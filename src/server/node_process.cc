@@ -180,7 +180,7 @@ void NodeProcess::listen_for_clients(const NodeConfig& node) {
   std::ranges::transform(workers_, std::back_inserter(servers),
                          [](const auto& worker) { return &worker->get_client_servers(); });
   if (workers_.empty()) {
-    servers.push_back(&client_servers_.emplace(loop_, *gateway_, *http_api_,
+    servers.push_back(&client_servers_.emplace(loop_, gateway_->get_frontend(), *http_api_,
                                                credentials_.get_access_control(), settings_));
   }
   clients_.emplace(loop_, std::move(servers), settings_, credentials_.get_client_tls());

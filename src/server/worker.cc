@@ -12,7 +12,8 @@ Worker::Worker(EpollEventLoop& loop, const ProcessContext& process, const Cluste
       roles_(endpoint_.context, main_roles, process.settings.gateway, process.settings.storage) {
   loop.enable_busy_polling();
   if (main_api == nullptr) return;
-  client_servers_.emplace(loop, roles_.get_gateway(), api_.emplace(roles_.get_gateway(), *main_api),
+  client_servers_.emplace(loop, roles_.get_frontend(),
+                          api_.emplace(roles_.get_frontend(), *main_api),
                           process.credentials.get_access_control(), process.settings);
 }
 

@@ -1,5 +1,6 @@
 #include "server/worker_roles.h"
 
+#include "gateway/shared_gateway_state.h"
 #include "rpc/status_messages.h"
 #include "rpc/uptime_messages.h"
 
@@ -16,13 +17,15 @@ WorkerRoles::WorkerRoles(const ServerContext& context, MainRoles main_roles,
   serve_uptime_requests(context);
   if (main_roles.storage != nullptr)
     reader_.emplace(context, storage_settings, main_roles.storage->get_shared_replicas());
-  if (main_roles.gateway != nullptr)
-    get_or_throw(gateway_.emplace(context, gateway_settings, main_roles.gateway).start());
+  if (main_roles.gateway == nullptr) return;
+  SharedGatewayState& shared = main_roles.gateway->get_shared_state();
+  view_.emplace(context, gateway_settings, shared.publisher);
+  frontend_.emplace(context, gateway_settings, *view_, shared);
 }
 
 void WorkerRoles::collect_metrics(MetricSamples& samples) const {
   if (reader_) reader_->collect_metrics(samples);
-  if (gateway_) gateway_->collect_metrics(samples);
+  if (frontend_) frontend_->collect_metrics(samples);
 }
 
 }  // namespace epochgraph

@@ -1,4 +1,4 @@
-// What a worker runs: a gateway for its clients' queries, and a reader of the server's replicas.
+// What a worker runs: a front end for its clients' queries, and a reader of the server's replicas.
 // They share the worker's messenger, so a read of a local partition never leaves the thread.
 // Threads: constructed before the main loop and the worker's loop run; then the worker's.
 #pragma once
@@ -6,6 +6,7 @@
 #include <optional>
 
 #include "gateway/gateway.h"
+#include "gateway/view/cluster_view.h"
 #include "storage/storage_reader.h"
 #include "storage/storage_server.h"
 
@@ -23,12 +24,13 @@ class WorkerRoles {
   WorkerRoles(const ServerContext& context, MainRoles main_roles,
               const GatewaySettings& gateway_settings, const StorageSettings& storage_settings);
 
-  Gateway& get_gateway() { return *gateway_; }
+  QueryFrontend& get_frontend() { return *frontend_; }
   void collect_metrics(MetricSamples& samples) const;
 
  private:
   std::optional<StorageReader> reader_;
-  std::optional<Gateway> gateway_;
+  std::optional<ClusterView> view_;
+  std::optional<QueryFrontend> frontend_;
 };
 
 }  // namespace epochgraph

@@ -137,7 +137,8 @@ TEST_P(BulkLoadTest, GatewayThatHasNotSeenTheCommitWaitsForIt) {
   const auto send_query = [this](std::size_t index) {
     auto outcome = std::make_shared<std::optional<bool>>();
     cluster_.find_gateway(cluster_.get_gateway_ids()[index])
-        ->execute_queries({{{"RETURN 1"}}}, [outcome](const Result<QueryResponse>& response) {
+        ->get_frontend()
+        .execute_queries({{{"RETURN 1"}}}, [outcome](const Result<QueryResponse>& response) {
           *outcome = response.is_ok();
         });
     return outcome;

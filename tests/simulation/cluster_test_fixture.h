@@ -33,8 +33,9 @@ class ClusterTestFixture : public testing::Test {
   }
 
   Result<QueryResponse> run_query(std::string_view text, const QueryOptions& options = {}) {
-    return wait_for_result<Result<QueryResponse>>(
-        [&](auto callback) { get_gateway().execute_queries({{{text}}, options}, callback); });
+    return wait_for_result<Result<QueryResponse>>([&](auto callback) {
+      get_gateway().get_frontend().execute_queries({{{text}}, options}, callback);
+    });
   }
 
   ClusterSummary fetch_status() {

@@ -49,8 +49,8 @@ class HopForwardingTest : public testing::TestWithParam<std::uint64_t> {
     const Duration start_time = simulator_.scheduler.get_elapsed_time();
     for (std::int64_t index = 0; index < 8L * kStartNodeCount; ++index) {
       const Value parameters = Value::make_map({{"id", Value::make_int(index % kStartNodeCount)}});
-      cluster_.call_worker(cluster_.get_gateway_ids()[0], 0, [&](Gateway& gateway) {
-        gateway.execute_queries(
+      cluster_.call_worker(cluster_.get_gateway_ids()[0], 0, [&](QueryFrontend& frontend) {
+        frontend.execute_queries(
             {{{text, parameters}}, {.at_epoch = epoch_}}, [&](Result<QueryResponse> response) {
               outcome.path_counts.push_back(response->results.at(0)->values.at(0).get_int());
             });

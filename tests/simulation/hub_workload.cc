@@ -1,6 +1,6 @@
 #include "tests/simulation/hub_workload.h"
 
-#include "gateway/view/cluster_view.h"
+#include "gateway/view/epoch_timeline.h"
 #include "rpc/hub_messages.h"
 #include "tests/simulation/reference_graph.h"
 
@@ -12,7 +12,7 @@ void HubWorkload::start_proposals() {
   cluster_.call_gateway(id, [this, id](Gateway& gateway) {
     record_catalog(gateway.get_catalog());
     if (!catalog_->schema.labels.empty() && simulator_.random.draw_bool(0.4))
-      propose_node(id, gateway.get_view().get_timeline().get_closed_epoch());
+      propose_node(id, gateway.get_timeline().get_closed_epoch());
   });
 }
 

@@ -1,7 +1,7 @@
 // A gateway that has lost only its link to the sequencer leader, on the production roles.
 #include <gmock/gmock.h>
 
-#include "gateway/view/cluster_view.h"
+#include "gateway/view/cluster_follower.h"
 #include "model/schema_json.h"
 #include "sequencer/admission/relay_limits.h"
 #include "tests/simulation/cluster_test_fixture.h"
@@ -32,7 +32,7 @@ class LeaderRelayTest : public ClusterTestFixture {
     leader = cluster.get_leaders().at(0);
   }
 
-  const ClusterView& get_view() { return get_gateway().get_view(); }
+  const ClusterFollower& get_follower() { return get_gateway().get_follower(); }
 
   void block_both_directions(ServerId first, ServerId second) {
     simulator.network.block_link(first, second);
@@ -42,7 +42,7 @@ class LeaderRelayTest : public ClusterTestFixture {
   ServerId start_relaying() {
     block_both_directions(gateways[0], leader);
     run_for(300ms);
-    return get_view().get_relay().value();
+    return get_follower().get_relay().value();
   }
 
   // The event adds 1 to the total of account 1.
@@ -120,7 +120,7 @@ TEST_F(LeaderRelayTest, ServesInAZoneThatHasLostItsLinksToTheLeader) {
 TEST_F(LeaderRelayTest, ReplacesARelayThatEndsOrLosesTheLeader) {
   simulator.get_server(start_relaying()).kill_process();
   expect_service(1s);
-  block_both_directions(get_view().get_relay().value(), leader);
+  block_both_directions(get_follower().get_relay().value(), leader);
   expect_service(1500ms);
 }
 
@@ -128,20 +128,20 @@ TEST_F(LeaderRelayTest, ServesAfterARestartOfTheGatewayAndAfterAnElection) {
   start_relaying();
   cluster.restart_server(gateways[0]);
   expect_service(2s);
-  EXPECT_TRUE(get_view().get_relay());
+  EXPECT_TRUE(get_follower().get_relay());
   simulator.get_server(leader).kill_process();
   expect_service(2s);
-  EXPECT_FALSE(get_view().get_relay());
+  EXPECT_FALSE(get_follower().get_relay());
 }
 
 TEST_F(LeaderRelayTest, ShortPausesOfTheLeaderRepeatNoRequest) {
-  const std::uint64_t generation = get_view().get_leader_generation();
+  const std::uint64_t generation = get_follower().get_leader_generation();
   for (int count = 0; count < 20; ++count, run_for(300ms)) {
     cluster.pause_server(leader);
     run_for(140ms);
     cluster.resume_server(leader);
   }
-  EXPECT_EQ(get_view().get_leader_generation(), generation);
+  EXPECT_EQ(get_follower().get_leader_generation(), generation);
   EXPECT_EQ(count_relayed_messages(), 0);
 }
 

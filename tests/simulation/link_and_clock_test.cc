@@ -2,7 +2,7 @@
 #include <gmock/gmock.h>
 #include <gtest/gtest-spi.h>
 
-#include "gateway/view/cluster_view.h"
+#include "gateway/view/cluster_follower.h"
 #include "model/schema_json.h"
 #include "tests/simulation/cluster_test_fixture.h"
 
@@ -183,12 +183,12 @@ TEST_F(SingleFaultTest, LargeRequestOnSlowLinksCausesNoElection) {
   for (const ServerDescriptor& server : cluster.get_topology().servers) {
     simulator.network.set_bandwidth(server.id, 50 * kMegabit);
   }
-  const std::uint64_t generation = get_gateway().get_view().get_leader_generation();
+  const std::uint64_t generation = get_gateway().get_follower().get_leader_generation();
   const auto progress = wait_for_result<Result<StreamProgress>>(
       [&](auto callback) { get_gateway().ingest_events(make_request(160, 100'000), callback); });
   ASSERT_TRUE(progress) << progress.get_error().message;
   EXPECT_EQ(progress->acknowledged_seq, 160);
-  EXPECT_EQ(get_gateway().get_view().get_leader_generation(), generation);
+  EXPECT_EQ(get_gateway().get_follower().get_leader_generation(), generation);
 }
 
 TEST_F(SingleFaultTest, LeaderWithASlowLinkHandsOver) {
@@ -200,9 +200,10 @@ TEST_F(SingleFaultTest, LeaderWithASlowLinkHandsOver) {
     get_gateway().ingest_events(
         make_request(5, 10'000),
         [](const Result<StreamProgress>& progress) { EXPECT_TRUE(progress); });
-    get_gateway().execute_queries({{{"RETURN 1"}}}, [&](const Result<QueryResponse>& response) {
-      max_age_ms = std::max(max_age_ms, response->label.age_ms);
-    });
+    get_gateway().get_frontend().execute_queries(
+        {{{"RETURN 1"}}}, [&](const Result<QueryResponse>& response) {
+          max_age_ms = std::max(max_age_ms, response->label.age_ms);
+        });
   }
   EXPECT_THAT(cluster.get_leaders(), testing::ElementsAre(testing::Ne(leader)));
   EXPECT_LT(max_age_ms, 1000);

@@ -127,7 +127,7 @@ class SchemaScenario {
                          .options = {.timeout = 1s, .include_positions = true}};
     if (random_.draw_bool(0.3)) request.options.at_epoch = std::exchange(old_epoch_, std::nullopt);
     call_random_gateway([this, request](Gateway& gateway) {
-      gateway.execute_queries(request, [this](const Result<QueryResponse>& reply) {
+      gateway.get_frontend().execute_queries(request, [this](const Result<QueryResponse>& reply) {
         if (reply) check_response(*reply);
       });
     });

@@ -85,12 +85,15 @@ void SimulatedCluster::call_gateway(ServerId id, absl::AnyInvocable<void(Gateway
 }
 
 void SimulatedCluster::call_worker(ServerId id, std::size_t connection_number,
-                                   absl::AnyInvocable<void(Gateway&)> call) {
-  if (!is_running(id) || workers_[id].empty()) return call_gateway(id, std::move(call));
+                                   absl::AnyInvocable<void(QueryFrontend&)> call) {
+  if (!is_running(id) || workers_[id].empty()) {
+    return call_gateway(
+        id, [call = std::move(call)](Gateway& gateway) mutable { call(gateway.get_frontend()); });
+  }
   const std::size_t index = connection_number % workers_[id].size();
   simulator_.get_server(id).get_loop(index + 1).run_io_handler(
       [worker = workers_[id][index], call = std::move(call)]() mutable {
-        call(worker->get_gateway());
+        call(worker->get_frontend());
       });
 }
 

@@ -42,10 +42,10 @@ class SimulatedCluster {
   bool is_running(ServerId id);
   // Null if the server is not running.
   Gateway* find_gateway(ServerId id);
-  // Runs `call` with the gateway of the worker that `connection_number` selects, or like
-  // call_gateway if the server has no workers.
+  // Runs `call` with the front end of the worker that `connection_number` selects, or with
+  // the main loop's if the server has no workers.
   void call_worker(ServerId id, std::size_t connection_number,
-                   absl::AnyInvocable<void(Gateway&)> call);
+                   absl::AnyInvocable<void(QueryFrontend&)> call);
   // Runs `call` on the gateway's loop, unless the gateway is down.
   void call_gateway(ServerId id, absl::AnyInvocable<void(Gateway&)> call);
   // The running sequencers that believe that they lead.

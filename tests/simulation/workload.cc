@@ -186,7 +186,7 @@ void Workload::run_reader(std::size_t index) {
       reader.gateway_interruption_count != cluster_.get_interruption_count(reader.gateway)) {
     reader.gateway = random.draw_element(cluster_.get_gateway_ids());
     reader.gateway_interruption_count = cluster_.get_interruption_count(reader.gateway);
-    reader.session = Gateway::create_session();
+    reader.session = QueryFrontend::create_session();
     reader.connection_number = random.draw_bits();
     reader.connection_epoch = Epoch();
   }
@@ -249,10 +249,11 @@ void Workload::send_query(const Reader& reader, SentQuery sent, ReplyHandler han
     history_.check_query_reply(sent, reply, get_now());
     handler(reply);
   };
-  cluster_.call_worker(gateway_id, reader.connection_number,
-                       [request = std::move(request), handle_reply](Gateway& gateway) mutable {
-                         gateway.execute_queries(std::move(request), std::move(handle_reply));
-                       });
+  cluster_.call_worker(
+      gateway_id, reader.connection_number,
+      [request = std::move(request), handle_reply](QueryFrontend& frontend) mutable {
+        frontend.execute_queries(std::move(request), std::move(handle_reply));
+      });
 }
 
 }  // namespace epochgraph::simulation

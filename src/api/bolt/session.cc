@@ -62,7 +62,7 @@ std::size_t Session::consume_input(std::string_view input) {
   while (state_ != State::kHandshake && !is_closed()) {
     // The query's failure makes the session ignore the messages before the RESET.
     if (is_waiting_ && has_queued_reset(input))
-      services_.gateway.interrupt_query(*gateway_session_);
+      services_.frontend.interrupt_query(*gateway_session_);
     if (is_waiting_ || transport_.is_output_full()) break;
     if (fetch_) {
       continue_fetch();
@@ -107,7 +107,7 @@ void Session::decode_on_worker() {
     handle_decoded_message(decoded);
     is_consuming_ = false;
   });
-  services_.gateway.get_loop().run_on_worker(
+  services_.frontend.get_loop().run_on_worker(
       WorkerQueue::kCompute,
       [message, assembler = std::exchange(incoming_message_, {})]() mutable {
         message->emplace(decode_message(assembler.take_message()));
@@ -208,7 +208,7 @@ void Session::handle_hello(const Value& extra) {
     writer.write_integer(kReceiveTimeout / 1s);
     writer.write_string("server").write_string(services_.settings.bolt_agent);
     writer.write_string("connection_id");
-    writer.write_string(fmt::format("bolt-{:x}", services_.gateway.get_loop().generate_random()));
+    writer.write_string(fmt::format("bolt-{:x}", services_.frontend.get_loop().generate_random()));
     if (has_utc_patch) writer.write_string("patch_bolt").begin_list(1).write_string("utc");
   });
 }
@@ -255,12 +255,12 @@ void Session::run_query(const Message& message) {
   QueryRequest request{.options = transaction_->options.query, .session = gateway_session_};
   const std::string_view text = get_field(message, 0, ValueType::kString).get_string();
   request.statements.push_back({text, get_field(message, 1, ValueType::kMap)});
-  transaction_->query_start_time = services_.gateway.get_loop().get_time();
+  transaction_->query_start_time = services_.frontend.get_loop().get_time();
   transaction_->query_bytes = text.size();
-  services_.gateway.execute_queries(std::move(request),
-                                    await_callback([this](Result<QueryResponse> response) {
-                                      handle_query_response(std::move(response));
-                                    }));
+  services_.frontend.execute_queries(std::move(request),
+                                     await_callback([this](Result<QueryResponse> response) {
+                                       handle_query_response(std::move(response));
+                                     }));
 }
 
 void Session::handle_query_response(Result<QueryResponse> response) {
@@ -270,7 +270,7 @@ void Session::handle_query_response(Result<QueryResponse> response) {
     const Duration timeout = transaction_->options.query.timeout;
     constexpr Duration kDriverRetryDelay = 1s;
     const Duration elapsed =
-        services_.gateway.get_loop().get_time() - transaction_->query_start_time;
+        services_.frontend.get_loop().get_time() - transaction_->query_start_time;
     const bool has_timed_out = is_retryable(error.code) &&
                                transaction_->options.has_client_timeout &&
                                (elapsed >= timeout / 2 || elapsed + kDriverRetryDelay >= timeout);
@@ -391,7 +391,7 @@ void Session::send_summary(const OpenResult& result) {
 
 void Session::fetch_routing_table(const Value& extra) {
   get_or_throw(services_.access_control.authorize_token(token_, AccessRole::kAny));
-  services_.gateway.fetch_bolt_routes(
+  services_.frontend.fetch_bolt_routes(
       await_callback([this, database = select_database(extra, true)](const BoltRoutes& routes) {
         send_message(Tag::kSuccess, [&](PackStreamWriter& writer) {
           write_routing_table(writer, routes, database);

@@ -13,7 +13,7 @@
 #include "api/bolt/metadata.h"
 #include "api/bolt/settings.h"
 #include "api/bolt/value_writer.h"
-#include "gateway/gateway.h"
+#include "gateway/query_frontend.h"
 #include "transport/access_control.h"
 
 namespace epochgraph::bolt {
@@ -24,7 +24,7 @@ inline constexpr Duration kKeepAliveInterval = 1s;
 
 // Every reference outlives the sessions.
 struct Services {
-  Gateway& gateway;
+  QueryFrontend& frontend;
   const AccessControl& access_control;
   const BoltSettings& settings;
 };
@@ -43,7 +43,7 @@ class Session : public std::enable_shared_from_this<Session> {
   // `transport` outlives the session, which is owned by a std::shared_ptr.
   Session(const Services& services, Transport& transport)
       : services_(services), transport_(transport) {}
-  ~Session() { Gateway::close_session(*gateway_session_); }
+  ~Session() { QueryFrontend::close_session(*gateway_session_); }
 
   // Makes progress until the input runs out, the output is full or an operation is pending.
   // Returns the number of bytes consumed.
@@ -112,7 +112,7 @@ class Session : public std::enable_shared_from_this<Session> {
   void handle_query_response(Result<QueryResponse> response);
   void continue_fetch();
   void send_summary(const OpenResult& result);
-  // Wraps `handler` for a Gateway call. The session waits until it has run.
+  // Wraps `handler` for a QueryFrontend call. The session waits until it has run.
   template <typename Handler>
   auto await_callback(Handler handler);
   void send_message(Tag tag, absl::FunctionRef<void(PackStreamWriter&)> write_field);
@@ -121,7 +121,7 @@ class Session : public std::enable_shared_from_this<Session> {
 
   Services services_;
   Transport& transport_;
-  const SessionPtr gateway_session_ = Gateway::create_session();
+  const SessionPtr gateway_session_ = QueryFrontend::create_session();
   State state_ = State::kHandshake;
   bool has_logon_message_ = true;
   bool is_notification_enabled_ = true;

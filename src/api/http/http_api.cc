@@ -32,7 +32,7 @@ class ApiSession final : public HttpSession {
       : router_(router), access_control_(access_control) {
     session_->require_synchronization();
   }
-  ~ApiSession() override { Gateway::close_session(*session_); }
+  ~ApiSession() override { QueryFrontend::close_session(*session_); }
 
   Status check_headers(const HttpRequest& request) override {
     if (!access_control_.is_enabled()) return check_host_and_origin(request);
@@ -79,24 +79,24 @@ class ApiSession final : public HttpSession {
  private:
   const Router& router_;
   const AccessControl& access_control_;
-  const SessionPtr session_ = Gateway::create_session();
+  const SessionPtr session_ = QueryFrontend::create_session();
   bool is_served_locally_ = false;
   bool has_valid_token_ = false;
 };
 
 }  // namespace
 
-HttpApi::HttpApi(Gateway& gateway, const HttpApi& primary)
-    : access_control_(primary.access_control_), loop_(gateway.get_loop()) {
-  buffer_usage_.unparsed_bytes.share_total_with(primary.buffer_usage_.unparsed_bytes);
-  buffer_usage_.unencoded_bytes.share_total_with(primary.buffer_usage_.unencoded_bytes);
-  add_query_routes(router_, gateway, buffer_usage_);
-  add_forwarded_routes(router_, loop_, primary.router_, primary.loop_);
+HttpApi::HttpApi(QueryFrontend& frontend, const HttpApi& main_api)
+    : access_control_(main_api.access_control_), loop_(frontend.get_loop()) {
+  buffer_usage_.unparsed_bytes.share_total_with(main_api.buffer_usage_.unparsed_bytes);
+  buffer_usage_.unencoded_bytes.share_total_with(main_api.buffer_usage_.unencoded_bytes);
+  add_query_routes(router_, frontend, buffer_usage_);
+  add_forwarded_routes(router_, loop_, main_api.router_, main_api.loop_);
 }
 
 HttpApi::HttpApi(Gateway& gateway, const AccessControl& access_control)
     : access_control_(access_control), loop_(gateway.get_loop()) {
-  add_query_routes(router_, gateway, buffer_usage_);
+  add_query_routes(router_, gateway.get_frontend(), buffer_usage_);
   add_running_query_routes(router_, gateway);
   add_stream_routes(router_, gateway);
   add_schema_routes(router_, gateway);

@@ -18,9 +18,9 @@ namespace epochgraph {
 class HttpApi {
  public:
   HttpApi(Gateway& gateway, const AccessControl& access_control);
-  // For a worker's `gateway`. Requests other than queries go to `primary`, which has all its
+  // For a worker's `frontend`. Requests other than queries go to `main_api`, which has all its
   // routes.
-  HttpApi(Gateway& gateway, const HttpApi& primary);
+  HttpApi(QueryFrontend& frontend, const HttpApi& main_api);
 
   std::shared_ptr<HttpSession> create_session();
   // For routes that need more than the gateway. Add them before the server listens.

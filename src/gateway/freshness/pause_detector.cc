@@ -103,8 +103,12 @@ WitnessSet list_witnesses(const Topology& topology, const ServerDescriptor& own)
 
 }  // namespace
 
-PauseDetector::PauseDetector(const ServerContext& context, ClusterView& view)
-    : context_(context), view_(view), requester_id_(context.loop.generate_random()) {
+PauseDetector::PauseDetector(const ServerContext& context, ClusterView& view,
+                             FreshnessTracker& tracker)
+    : context_(context),
+      view_(view),
+      tracker_(tracker),
+      requester_id_(context.loop.generate_random()) {
   context.messenger.register_handler<UptimeReply>(
       [this](ServerId sender, const UptimeReply& reply) { handle_reply(sender, reply); });
   view.add_listener([this] {
@@ -119,7 +123,6 @@ PauseDetector::PauseDetector(const ServerContext& context, ClusterView& view)
 
 void PauseDetector::select_witnesses() {
   catalog_ = view_.get_timeline().get_newest_catalog();
-  if (catalog_->cluster_version < kThirdClusterVersion) return;
   const Topology& topology = view_.get_configured_catalog()->topology;
   const ServerDescriptor* own = topology.find_server(context_.server_id);
   WitnessSet witnesses = list_witnesses(topology, own != nullptr ? *own : ServerDescriptor());
@@ -252,7 +255,7 @@ bool PauseDetector::compare_clocks(ServerId sender, const UptimeReply& reply) {
     const Duration lost_time = sample.upper_bound - lower_bound;
     spdlog::debug("gateway: this host's clock has lost up to {} ms against {}", lost_time / 1ms,
                   view_.get_server_name(sender));
-    view_.record_pause(lost_time);
+    tracker_.record_pause(context_.loop.get_time(), lost_time);
     // The other witnesses would report the same pause again.
     for (auto& [server, offset] : offsets_) offset.upper_bound += lost_time;
   }

@@ -2,7 +2,7 @@
 //
 // Nothing on that machine shows the pause, and messages that were buffered during it look new. So
 // the detector compares the clock with those of *witnesses*, servers on other hosts, and adds the
-// lost time to the view's ages. An age is proven once two independent witnesses have answered a
+// lost time to the tracker's ages. An age is proven once two independent witnesses have answered a
 // request that was sent after the query arrived: one of them may have stood still too. While no
 // second one answers, one suffices. Threads: the event loop's.
 #pragma once
@@ -22,14 +22,14 @@ namespace epochgraph {
 class PauseDetector {
  public:
   // The arguments outlive this object.
-  PauseDetector(const ServerContext& context, ClusterView& view);
+  PauseDetector(const ServerContext& context, ClusterView& view, FreshnessTracker& tracker);
 
   // `listener` runs after each change of is_verified or is_isolated, and often during a silence.
   void set_listener(Task listener) { listener_ = std::move(listener); }
 
   // Returns the number of a round of requests that starts after this call.
   std::uint64_t request_round();
-  // Whether the view accounts for every pause before the request of `round`.
+  // Whether the tracker accounts for every pause before the request of `round`.
   bool is_verified(std::uint64_t round) const {
     return round <= verified_round_ || witnesses_.empty();
   }
@@ -62,7 +62,8 @@ class PauseDetector {
   bool compare_clocks(ServerId sender, const UptimeReply& reply);
 
   const ServerContext& context_;
-  ClusterView& view_;
+  const ClusterView& view_;
+  FreshnessTracker& tracker_;
   const std::uint64_t requester_id_;
   Task listener_;
 

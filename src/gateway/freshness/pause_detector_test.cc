@@ -23,8 +23,8 @@ class WitnessSelectionTest : public testing::Test {
     cluster.commit_epoch({}, catalog);
     cluster.run_for(2s);
     Outcome<QueryResponse> outcome;
-    gateway.execute_queries({{{"RETURN 1"}}, {.max_staleness = 2s}},
-                            outcome.make_callback(cluster));
+    gateway.get_frontend().execute_queries({{{"RETURN 1"}}, {.max_staleness = 2s}},
+                                           outcome.make_callback(cluster));
     return outcome.wait_for_result(cluster).is_ok();
   }
 

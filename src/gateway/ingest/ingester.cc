@@ -80,12 +80,14 @@ void Ingester::ingest_events(IngestRequest request, StreamCallback callback) {
   if (const Status status = validate_stream_name(request.stream); !status) {
     return callback(status.get_error());
   }
-  if (const Status status = check_restore_allows_ingestion(view_.get_timeline(), request.stream);
+  if (const Status status =
+          check_restore_allows_ingestion(follower_.get_timeline(), request.stream);
       !status) {
     return callback(status.get_error());
   }
   if (const auto stream = parse_source_stream(request.stream);
-      stream && view_.get_timeline().get_metadata().find_value(make_lease_key(stream->source))) {
+      stream &&
+      follower_.get_timeline().get_metadata().find_value(make_lease_key(stream->source))) {
     return callback(make_error(ErrorCode::kInvalidRequest, "stream {} belongs to source {}",
                                request.stream, stream->source));
   }
@@ -111,7 +113,7 @@ void Ingester::ingest_events(IngestRequest request, StreamCallback callback) {
   } else if (is_full) {
     if (std::cmp_greater(reserved_bytes_, compute_byte_limit() / kReserveDivisor) ||
         has_upsert(parse_first_line(job->request.body,
-                                    view_.get_timeline().get_newest_catalog()->schema))) {
+                                    follower_.get_timeline().get_newest_catalog()->schema))) {
       return refuse_job(job);
     }
     job->reserved_bytes = job->request.body.size();
@@ -140,13 +142,13 @@ std::int64_t Ingester::compute_byte_limit() {
 bool Ingester::may_unblock_early_requests(const IngestRequest& request) const {
   if (early_job_count_ == 0 || has_unblocking_job_) return false;
   const Result<EventBatch> first_event =
-      parse_first_line(request.body, view_.get_timeline().get_newest_catalog()->schema);
+      parse_first_line(request.body, follower_.get_timeline().get_newest_catalog()->schema);
   // A long first line is cut off. handle_parsed_body then decides.
   return !first_event || !is_early(request.stream, first_event->first_seq);
 }
 
 bool Ingester::is_early(std::string_view stream, std::uint64_t first_seq) const {
-  const EpochTimeline& timeline = view_.get_timeline();
+  const EpochTimeline& timeline = follower_.get_timeline();
   return first_seq > timeline.get_position(stream, timeline.get_newest_epoch()) + 1;
 }
 
@@ -171,7 +173,7 @@ void Ingester::refuse_job(const JobPtr& job) {
 }
 
 void Ingester::parse_body(const JobPtr& job) {
-  job->catalog = view_.get_timeline().get_newest_catalog();
+  job->catalog = follower_.get_timeline().get_newest_catalog();
   job->accepted_seq = get_stream_progress(job->request.stream).accepted_seq;
   auto parse_events = [job] {
     try {
@@ -247,12 +249,12 @@ void Ingester::retry_with_newest_schema(const JobPtr& job) {
       return finish_job(*job, std::move(error));
     }
     // The events may be valid under the schema that an incomplete restore has yet to install.
-    if (const Status restore = check_restore_is_complete(view_.get_timeline()); !restore) {
+    if (const Status restore = check_restore_is_complete(follower_.get_timeline()); !restore) {
       release_body(*job);
       return finish_job(*job, restore.get_error());
     }
     const bool is_current =
-        job->catalog->schema == view_.get_timeline().get_newest_catalog()->schema &&
+        job->catalog->schema == follower_.get_timeline().get_newest_catalog()->schema &&
         job->accepted_seq == get_stream_progress(job->request.stream).accepted_seq;
     is_current ? handle_parsed_body(job) : parse_body(job);
   });
@@ -286,7 +288,7 @@ void Ingester::handle_acceptance(const JobPtr& job, Acceptance acceptance) {
   }
   // The events of a replay may be in an epoch that is already saved.
   const std::optional<Epoch> known_epoch =
-      view_.get_timeline().find_epoch_with_position(stream, job->last_seq);
+      follower_.get_timeline().find_epoch_with_position(stream, job->last_seq);
   const Epoch epoch = known_epoch.value_or(acceptance.epoch);
   body_bytes_ += acceptance.new_records.size();
   waiters_.wait_until_saved(
@@ -342,7 +344,7 @@ void Ingester::finish_job(Job& job, Result<StreamProgress> result) {
 }
 
 StreamProgress Ingester::get_stream_progress(std::string_view stream) const {
-  const EpochTimeline& timeline = view_.get_timeline();
+  const EpochTimeline& timeline = follower_.get_timeline();
   return {.accepted_seq = timeline.get_position(stream, timeline.get_newest_epoch()),
           .acknowledged_seq = timeline.get_position(stream, timeline.get_saved_epoch()),
           .epoch = timeline.get_saved_epoch()};
@@ -358,12 +360,12 @@ void Ingester::fetch_stream_progress(std::string stream, MonotonicTime deadline,
                  callback = std::move(callback)](const Status& status) mutable {
         if (!status) return callback(status.get_error());
         // The position of a stream that is yet to be restored would make its producer start over.
-        if (const Status restore = check_restore_is_complete(view_.get_timeline());
+        if (const Status restore = check_restore_is_complete(follower_.get_timeline());
             !restore && !is_restore_stream(stream)) {
           return callback(restore.get_error());
         }
         // A query may already have read the stream's last epoch as closed.
-        const Epoch epoch = *view_.get_timeline().find_epoch_with_position(
+        const Epoch epoch = *follower_.get_timeline().find_epoch_with_position(
             stream, get_stream_progress(stream).accepted_seq);
         waiters_.wait_until_saved_or_stalled(
             epoch, deadline,

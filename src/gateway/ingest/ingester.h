@@ -22,15 +22,15 @@ class Ingester {
   // Further requests are refused with kThrottled.
   static constexpr std::size_t kMaxJobCount = 65'536;
 
-  Ingester(EventLoop& loop, const GatewaySettings& settings, const ClusterView& view,
+  Ingester(EventLoop& loop, const GatewaySettings& settings, const ClusterFollower& follower,
            ViewWaiters& waiters, LeaderSubmitter& submitter, ReadDispatcher& dispatcher,
-           GatewayMetrics& metrics, const MemoryMonitor& memory)
+           IngestMetrics& metrics, const MemoryMonitor& memory)
       : loop_(loop),
         settings_(settings),
-        view_(view),
+        follower_(follower),
         waiters_(waiters),
         submitter_(submitter),
-        suppression_counter_(loop, view, dispatcher),
+        suppression_counter_(loop, follower.get_view(), dispatcher),
         metrics_(metrics),
         memory_(memory) {}
 
@@ -63,11 +63,11 @@ class Ingester {
 
   EventLoop& loop_;
   const GatewaySettings& settings_;
-  const ClusterView& view_;
+  const ClusterFollower& follower_;
   ViewWaiters& waiters_;
   LeaderSubmitter& submitter_;
   SuppressionCounter suppression_counter_;
-  GatewayMetrics& metrics_;
+  IngestMetrics& metrics_;
   const MemoryMonitor& memory_;
   std::int64_t byte_limit_ = 0;  // Valid until next_memory_sample_time_.
   MonotonicTime next_memory_sample_time_ = MonotonicTime::min();

@@ -21,9 +21,9 @@ constexpr Duration kThrottleReportTime = 15s;
 
 }  // namespace
 
-LeaderSubmitter::LeaderSubmitter(const ServerContext& context, ClusterView& view)
-    : context_(context), view_(view), next_id_(context.loop.generate_random() >> 1) {
-  view_.add_listener([this] { send_submissions(); });
+LeaderSubmitter::LeaderSubmitter(const ServerContext& context, ClusterFollower& follower)
+    : context_(context), follower_(follower), next_id_(context.loop.generate_random() >> 1) {
+  follower_.get_view().add_listener([this] { send_submissions(); });
 }
 
 void LeaderSubmitter::start() {
@@ -33,7 +33,7 @@ void LeaderSubmitter::start() {
 
 void LeaderSubmitter::submit_batch(SubmitBatch batch, std::string records, MonotonicTime deadline,
                                    AcceptanceCallback callback) {
-  const ClusterVersion version = view_.get_cluster_version();
+  const ClusterVersion version = follower_.get_cluster_version();
   if (const Status status = check_records_fit_version(records, version); !status) {
     return context_.loop.defer_task(
         [status, callback = std::move(callback)]() mutable { callback(status.get_error()); });
@@ -64,9 +64,10 @@ void LeaderSubmitter::add_submission(Submission submission) {
   submission.deadline_timer =
       context_.loop.start_timer(submission.deadline - context_.loop.get_time(), [this, id] {
         const std::optional<Error>& throttle_error = submissions_.at(id).throttle_error;
-        finish_submission(id, throttle_error && view_.is_leader_responsive()
-                                  ? *throttle_error
-                                  : make_timeout_error(view_, "the sequencers to accept it"));
+        finish_submission(
+            id, throttle_error && follower_.get_view().is_leader_responsive()
+                    ? *throttle_error
+                    : make_timeout_error(follower_.get_view(), "the sequencers to accept it"));
       });
   pending_bytes_ += submission.records.size() + kSubmissionOverheadBytes;
   submissions_.emplace(id, std::move(submission));
@@ -79,10 +80,10 @@ void LeaderSubmitter::queue_submission(std::uint64_t id) {
 }
 
 void LeaderSubmitter::send_submissions() {
-  const std::optional<ServerId> next_hop = view_.get_next_hop();
+  const std::optional<ServerId> next_hop = follower_.get_next_hop();
   if (!next_hop) return;
-  if (leader_generation_ != view_.get_leader_generation()) {
-    leader_generation_ = view_.get_leader_generation();
+  if (leader_generation_ != follower_.get_leader_generation()) {
+    leader_generation_ = follower_.get_leader_generation();
     for (const auto& [id, submission] : submissions_) queue_times_[id] = context_.loop.get_time();
   }
   while (!queue_times_.empty() &&
@@ -123,7 +124,7 @@ void LeaderSubmitter::send_submission(std::uint64_t id, Submission& submission) 
     // The leader's timeout starts when the batch has arrived, and its refusal must not be late.
     const std::size_t byte_count =
         submission.records.size() +
-        context_.messenger.get_network().get_queued_bytes(*view_.get_next_hop());
+        context_.messenger.get_network().get_queued_bytes(*follower_.get_next_hop());
     const Duration transfer_time =
         std::min(kTransferTimePerByte * static_cast<std::int64_t>(byte_count), remaining_time / 2);
     batch->timeout = compute_reply_deadline(now, remaining_time) - now - transfer_time;
@@ -132,7 +133,7 @@ void LeaderSubmitter::send_submission(std::uint64_t id, Submission& submission) 
   std::visit(
       [&](auto& message) {
         message.request_id = id;
-        view_.send_to_leader(message);
+        follower_.send_to_leader(message);
       },
       submission.message);
   send_mark(submission);
@@ -145,12 +146,11 @@ void LeaderSubmitter::send_submission(std::uint64_t id, Submission& submission) 
 void LeaderSubmitter::send_mark(const Submission& submission) {
   const MonotonicTime now = context_.loop.get_time();
   if (now < next_mark_time_ || submission.records.empty() ||
-      submission.records.size() > kMaxMarkedBatchBytes || view_.get_relay() ||
-      view_.get_cluster_version() < kThirdClusterVersion) {
+      submission.records.size() > kMaxMarkedBatchBytes || follower_.get_relay()) {
     return;
   }
   next_mark_time_ = now + kSubmissionMarkInterval;
-  context_.messenger.send_message(*view_.get_leader(),
+  context_.messenger.send_message(*follower_.get_leader(),
                                   SubmissionMark{clock_id_, now.time_since_epoch()});
 }
 
@@ -163,7 +163,7 @@ void LeaderSubmitter::schedule_resend(std::uint64_t id, Submission& submission, 
 }
 
 bool LeaderSubmitter::is_being_sent(const Submission& submission) const {
-  const std::optional<ServerId> next_hop = view_.get_next_hop();
+  const std::optional<ServerId> next_hop = follower_.get_next_hop();
   return next_hop && submission.send_end_offset &&
          context_.messenger.get_network().get_queued_bytes(*next_hop) >
              sent_bytes_ - *submission.send_end_offset;
@@ -181,8 +181,8 @@ void LeaderSubmitter::handle_reply(ServerId sender, SubmitReply reply) {
   }
   if (reply.outcome != SubmitOutcome::kRefused || !reply.error) {
     // A late refusal may concern a copy that was sent to an earlier term of the same leader.
-    if (view_.get_next_hop() == sender) schedule_resend(id, submission, kThrottledRetryDelay);
-    view_.handle_leader_refusal(sender, reply.hint);
+    if (follower_.get_next_hop() == sender) schedule_resend(id, submission, kThrottledRetryDelay);
+    follower_.handle_leader_refusal(sender, reply.hint);
     return send_submissions();
   }
   if (reply.error->code == ErrorCode::kThrottled) {

@@ -11,7 +11,7 @@
 #include <string>
 #include <variant>
 
-#include "gateway/view/cluster_view.h"
+#include "gateway/view/cluster_follower.h"
 
 namespace epochgraph {
 
@@ -28,7 +28,7 @@ using AcceptanceCallback = absl::AnyInvocable<void(Result<Acceptance>)>;
 
 class LeaderSubmitter {
  public:
-  LeaderSubmitter(const ServerContext& context, ClusterView& view);
+  LeaderSubmitter(const ServerContext& context, ClusterFollower& follower);
 
   void start();
 
@@ -70,7 +70,7 @@ class LeaderSubmitter {
   void finish_submission(std::uint64_t id, Result<Acceptance> result);
 
   const ServerContext& context_;
-  ClusterView& view_;
+  ClusterFollower& follower_;
   std::uint64_t next_id_;
   std::map<std::uint64_t, Submission> submissions_;     // By id, which is arrival order.
   std::map<std::uint64_t, MonotonicTime> queue_times_;  // Of those that wait to be sent, by id.

@@ -2,8 +2,8 @@
 
 namespace epochgraph {
 
-StreamStateReader::StreamStateReader(const ServerContext& context, const ClusterView& view)
-    : context_(context), view_(view) {}
+StreamStateReader::StreamStateReader(const ServerContext& context, const ClusterFollower& follower)
+    : context_(context), follower_(follower) {}
 
 void StreamStateReader::start() {
   context_.messenger.register_handler<StreamStateReply>([this](ServerId, StreamStateReply&& reply) {
@@ -13,7 +13,7 @@ void StreamStateReader::start() {
 
 void StreamStateReader::read_page(StreamStateCursor cursor, MonotonicTime deadline,
                                   Callback callback) {
-  const std::optional<ServerId> member = view_.get_next_hop();
+  const std::optional<ServerId> member = follower_.get_next_hop();
   if (!member) return callback(make_error(ErrorCode::kUnavailable, "the cluster has no leader"));
   // Random, so that a reply to an earlier process matches nothing.
   const std::uint64_t id = context_.loop.generate_random();

@@ -7,7 +7,7 @@
 #include <cstdint>
 #include <map>
 
-#include "gateway/view/cluster_view.h"
+#include "gateway/view/cluster_follower.h"
 #include "rpc/stream_state_messages.h"
 
 namespace epochgraph {
@@ -16,7 +16,7 @@ class StreamStateReader {
  public:
   using Callback = absl::AnyInvocable<void(Result<StreamStatePage>)>;
 
-  StreamStateReader(const ServerContext& context, const ClusterView& view);
+  StreamStateReader(const ServerContext& context, const ClusterFollower& follower);
 
   void start();
   // Fails with kUnavailable, after which the caller starts again at the first page.
@@ -31,7 +31,7 @@ class StreamStateReader {
   void finish_read(std::uint64_t id, std::optional<StreamStatePage> page);
 
   const ServerContext& context_;
-  const ClusterView& view_;
+  const ClusterFollower& follower_;
   std::map<std::uint64_t, PendingRead> reads_;
 };
 

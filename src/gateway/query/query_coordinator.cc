@@ -4,20 +4,14 @@
 
 #include "base/text.h"
 #include "gateway/deadline.h"
-#include "gateway/freshness/age_cross_check.h"
 #include "gateway/query/clock_usage.h"
 #include "gateway/view/restore_state.h"
-#include "gateway/view/view_waiters.h"
 #include "query/plan/plan.h"
 #include "rpc/metadata/unconfirmed_time.h"
 
 namespace epochgraph {
 namespace {
 
-// A request is refused on arrival while the queue's delay exceeds this fraction of its timeout.
-constexpr int kQueueDelayDivisor = 8;
-// This fraction of the limits on pending queries is reserved for cheap ones.
-constexpr int kReserveDivisor = 16;
 // Passes over the waiting requests are spaced by this much for each, to bound their share of CPU.
 constexpr Duration kPassSpacingPerRequest = 1us;
 // A query with a staleness bound waits this fraction of its timeout for a silent partition.
@@ -31,27 +25,8 @@ constexpr Duration kMaxExpiryInterval = 1s;
 // In a full iteration a batch queues this many statements. The whole batch would delay the queries
 // of other clients.
 constexpr std::size_t kMaxQueuedStatementsPerTask = 16;
-constexpr std::size_t kMaxRetainedTextBytes = 2048;
-constexpr std::size_t kMaxRetainedStatementCount = 4;
 
-std::size_t compute_input_bytes(const QueryRequest& input) {
-  std::size_t byte_count = 0;
-  for (const Statement& statement : input.statements) {
-    byte_count += statement.text.size() + statement.parameters.get_byte_size();
-  }
-  for (const StreamSeq& position : input.options.min_positions) {
-    byte_count += sizeof(position) + position.stream.size();
-  }
-  for (const std::string& name : input.options.fresh_sources)
-    byte_count += sizeof(std::string) + name.size();
-  return byte_count;
-}
-
-bool exceeds_max_staleness(const QueryOptions& options, std::int64_t age_ms) {
-  return options.max_staleness && age_ms > *options.max_staleness / 1ms;
-}
-
-Error make_halted_source_error(const QueryOptions& options, const EpochTimeline& timeline) {
+Error make_halted_source_error(const QueryOptions& options, const TimelineView& timeline) {
   const auto halted =
       timeline.get_newest_entry().watermarks->find_oldest_halted(options.fresh_sources);
   return make_error(ErrorCode::kStaleSnapshot,
@@ -68,83 +43,30 @@ bool has_undeclared_property(const Result<StatementResult>& result) {
 }  // namespace
 
 QueryCoordinator::QueryCoordinator(EventLoop& loop, const GatewaySettings& settings,
-                                   ClusterView& view, PauseDetector& pause_detector,
+                                   ClusterView& view, FreshnessMonitor& freshness,
                                    ReadDispatcher& dispatcher, ConcurrencyLimit& concurrency_limit,
-                                   GatewayMetrics& metrics)
+                                   const SharedQueryLoad& load, QueryMetrics& metrics)
     : loop_(loop),
       settings_(settings),
       view_(view),
-      pause_detector_(pause_detector),
+      freshness_(freshness),
       dispatcher_(dispatcher),
       metrics_(metrics),
       plan_cache_(settings.query),
       runner_(loop, settings, dispatcher, concurrency_limit, metrics,
               [this](std::uint64_t id, std::size_t index, Result<StatementResult> result) {
                 handle_statement_result(id, index, std::move(result));
-              }) {
+              }),
+      admission_(settings, runner_, load) {
+  runner_.share_limits_with(load);
   view_.add_listener([this] { retry_waiting_requests(); });
-  pause_detector_.set_listener([this] { resume_witnessed_requests(); });
-}
-
-void QueryCoordinator::share_limits_with(const QueryCoordinator& other) {
-  pending_statement_count_.share_total_with(other.pending_statement_count_);
-  pending_bytes_.share_total_with(other.pending_bytes_);
-  runner_.share_limits_with(other.runner_);
-}
-
-Status QueryCoordinator::check_request(const QueryRequest& input, std::size_t input_bytes,
-                                       MonotonicTime now) {
-  const QueryOptions& options = input.options;
-  if (options.at_epoch &&
-      (options.min_epoch || options.max_staleness || !options.min_positions.empty())) {
-    return make_error(
-        ErrorCode::kInvalidRequest,
-        "at_epoch cannot be combined with min_epoch, min_positions or max_staleness_ms");
-  }
-  if (std::ssize(input.statements) > settings_.max_statements_per_request) {
-    return make_error(ErrorCode::kLimitExceeded,
-                      "the request has {} queries; max_statements_per_request is {}",
-                      input.statements.size(), settings_.max_statements_per_request);
-  }
-  // Without load, the statements' costs make no difference.
-  if (runner_.get_queued_count() == 0 &&
-      check_load(CostClass::kUnknown, options.timeout, input_bytes, now))
-    return {};
-  for (const Statement& statement : input.statements) {
-    RETURN_IF_ERROR(
-        check_load(runner_.predict_cost(statement.text), options.timeout, input_bytes, now));
-  }
-  return check_load(CostClass::kCheap, options.timeout, input_bytes, now);
-}
-
-Status QueryCoordinator::check_load(CostClass cost, Duration timeout, std::size_t input_bytes,
-                                    MonotonicTime now) const {
-  if (const Duration delay = runner_.get_queue_delay(cost, now);
-      delay > timeout / kQueueDelayDivisor) {
-    return make_error(ErrorCode::kThrottled, "overloaded: queries wait {} ms to start",
-                      convert_to_milliseconds(delay));
-  }
-  const std::int64_t pending_count = pending_statement_count_.get_total();
-  const std::int64_t pending_bytes = pending_bytes_.get_total();
-  const auto get_share = [&](std::int64_t limit) {
-    return cost == CostClass::kCheap ? limit : limit - limit / kReserveDivisor;
-  };
-  if (pending_count >= get_share(settings_.max_pending_queries) ||
-      (pending_bytes > 0 && std::cmp_greater(pending_bytes + input_bytes,
-                                             get_share(settings_.max_pending_query_bytes)))) {
-    return make_error(ErrorCode::kThrottled,
-                      "overloaded: {} queries of {} bytes are pending (max_pending_queries, "
-                      "max_pending_query_bytes)",
-                      pending_count, pending_bytes);
-  }
-  return {};
+  freshness_.set_witness_listener([this] { resume_witnessed_requests(); });
 }
 
 bool QueryCoordinator::refuse_before_parsing(const Session& session) {
   const Duration timeout = session.get_last_timeout();
   if (runner_.get_queued_count() == 0 || timeout == 0s ||
-      runner_.get_queue_delay(CostClass::kCheap, loop_.get_time()) <=
-          timeout / kQueueDelayDivisor) {
+      !admission_.is_queue_too_slow(timeout, loop_.get_time())) {
     return false;
   }
   ++metrics_.query_count;
@@ -156,7 +78,7 @@ void QueryCoordinator::execute_queries(QueryRequest& input, QueryCallback& callb
   if (input.session) input.session->set_last_timeout(input.options.timeout);
   const MonotonicTime now = loop_.get_time();
   const std::size_t input_bytes = compute_input_bytes(input);
-  if (const Status status = check_request(input, input_bytes, now); !status) {
+  if (const Status status = admission_.admit_request(input, input_bytes, now); !status) {
     metrics_.query_count += input.statements.size();
     metrics_.query_error_counts[get_error_name(status.get_error().code)] += input.statements.size();
     return callback(status.get_error());
@@ -174,7 +96,7 @@ void QueryCoordinator::execute_queries(QueryRequest& input, QueryCallback& callb
   request.is_label_always_reported = input.is_label_always_reported;
   // Not `arrival_time`, which the caller may have read before this process was paused.
   request.receive_time = now;
-  request.witness_round = pause_detector_.request_round();
+  request.age = freshness_.begin_query(now);
   request.input_bytes = input_bytes;
   request.statement_count = input.statements.size();
   request.statements.resize(std::max(request.statements.size(), request.statement_count));
@@ -182,15 +104,12 @@ void QueryCoordinator::execute_queries(QueryRequest& input, QueryCallback& callb
     request.statements[index].text.assign(input.statements[index].text);
     request.statements[index].parameters = std::move(input.statements[index].parameters);
   }
-  pending_statement_count_.add_amount(std::max<std::int64_t>(std::ssize(input.statements), 1));
-  pending_bytes_.add_amount(static_cast<std::int64_t>(input_bytes));
   schedule_expiry(request.response.deadline, now);
   begin_synchronization(request, now);
 
   const bool is_held_back = request.is_ordered() && request.session->has_waiting_requests();
   if (!is_held_back && try_start_request(id, request, now)) return;
-  request.is_waiting = true;
-  if (request.is_ordered()) request.session->begin_waiting();
+  request.await_epoch();
   waiting_ids_.push_back(id);
 }
 
@@ -217,24 +136,17 @@ bool QueryCoordinator::is_view_behind(const Request& request, MonotonicTime now)
 bool QueryCoordinator::try_start_request(std::uint64_t id, Request& request, MonotonicTime now) {
   if (is_view_behind(request, now)) return false;
   if (request.compiling_count > 0) return false;
-  const EpochTimeline& timeline = view_.get_timeline();
+  const TimelineView& timeline = view_.get_timeline();
   const Epoch session_epoch = request.is_ordered() ? request.session->get_min_epoch() : Epoch();
-  EpochChoice choice = choose_epoch({request.options, session_epoch, request.receive_time},
-                                    timeline, view_.get_freshness(), now);
-  if (choice.outcome == EpochOutcome::kChosen) {
-    choice.age_ms =
-        cross_check_age(request, choice.age_ms, choice.aged_time).value_or(choice.age_ms);
-    if (exceeds_max_staleness(request.options, choice.age_ms)) {
-      choice.outcome = EpochOutcome::kAwaitingFreshness;
-    }
-  }
+  const EpochChoice choice = freshness_.choose_epoch(request.age, request.options, session_epoch,
+                                                     dispatcher_.get_newest_applied_time(), now);
   if (choice.outcome == EpochOutcome::kChosen) {
     compile_statements(id, request, choice.entry->catalog);
     if (request.compiling_count > 0 || needs_newer_catalog(request)) return false;
     start_statements(id, request, choice, now);
     return true;
   }
-  request.outcome = choice.outcome;
+  request.wait_cause = choice.outcome;
   if (choice.outcome == EpochOutcome::kRefusedByRestore) {
     abort_request(id, request, check_restore_allows_query(timeline, request.options).get_error());
     return true;
@@ -269,8 +181,9 @@ bool QueryCoordinator::try_start_request(std::uint64_t id, Request& request, Mon
                    *at_epoch, timeline.get_newest_epoch()));
     return true;
   }
-  if (!request.is_waiting && (is_unknown_epoch || is_unknown_source ||
-                              choice.outcome == EpochOutcome::kAwaitingFreshness)) {
+  if (request.state == RequestState::kArrived &&
+      (is_unknown_epoch || is_unknown_source ||
+       choice.outcome == EpochOutcome::kAwaitingFreshness)) {
     view_.request_probe();
   }
   return false;
@@ -282,7 +195,7 @@ void QueryCoordinator::compile_statements(std::uint64_t id, Request& request,
   if (response.label.catalog == catalog) return;
   response.label.catalog = catalog;
   response.results.clear();
-  request.has_invalid_statement = false;
+  request.invalid_count = 0;
   std::size_t compiled_bytes = 0;
   for (std::size_t index = 0; index < request.statement_count; ++index) {
     PendingStatement& statement = request.statements[index];
@@ -312,7 +225,7 @@ void QueryCoordinator::store_compilation(Request& request, std::size_t index,
     return;
   }
   request.response.results[index] = compilation.plan.get_error();
-  if (compilation.may_need_newer_schema && !std::exchange(request.has_invalid_statement, true)) {
+  if (compilation.may_need_newer_schema && ++request.invalid_count == 1) {
     view_.request_probe();
   }
 }
@@ -328,7 +241,7 @@ void QueryCoordinator::handle_compilation(std::uint64_t id, std::size_t index,
 
 // Another gateway may have acknowledged a schema under which the statement is valid.
 bool QueryCoordinator::needs_newer_catalog(const Request& request) {
-  if (!request.has_invalid_statement || request.options.at_epoch) return false;
+  if (request.invalid_count == 0 || request.options.at_epoch) return false;
   if (!view_.is_synchronized_since(request.receive_time)) return true;
   // Also while closing is stalled: the schema's epoch is final, so the error would be temporary.
   return view_.get_timeline().get_newest_catalog()->schema !=
@@ -345,21 +258,12 @@ void QueryCoordinator::start_statements(std::uint64_t id, Request& request,
   GRAPH_CHECK(epoch >= view_.get_timeline().get_horizon(), "epoch {} is below the horizon", epoch);
   GRAPH_CHECK(!choice.is_closed || epoch <= view_.get_timeline().get_closed_epoch(),
               "epoch {} is labelled as closed, but is not", epoch);
-  GRAPH_CHECK(choice.age_ms >= 0, "epoch {} has age_ms {}", epoch, choice.age_ms);
-  end_waiting(request);
-  request.outcome = EpochOutcome::kChosen;
-  if (request.is_ordered()) {
-    request.session->begin_request(choice.entry->epoch);
-    request.session_index = request.session->get_begun_count();
-  }
+  request.begin_execution(epoch);
+  freshness_.adopt_choice(request.age, choice);
   SnapshotLabel& label = request.response.label;
-  label.epoch = choice.entry->epoch;
   label.epoch_time = choice.entry->timestamp;
   label.time_offset_ms = choice.entry->time_offset_ms;
-  label.age_ms = choice.age_ms;
-  request.aged_time = choice.aged_time;
-  request.lost_ms = view_.get_freshness().get_lost_ms();
-  request.is_confirmed_after_arrival = choice.is_confirmed_after_arrival && choice.age_ms == 0;
+  label.age_ms = request.age.get_age_ms();
   label.fresh_sources = options.fresh_sources;
   label.is_closed = choice.is_closed;
   request.is_time_unconfirmed = choice.entry->is_time_unconfirmed;
@@ -415,12 +319,6 @@ void QueryCoordinator::continue_statements(std::uint64_t id, Request& request, s
   if (--request.unfinished_count == 0) complete_statements(id, request);
 }
 
-void QueryCoordinator::end_waiting(Request& request) {
-  if (std::exchange(request.is_waiting, false) && request.is_ordered()) {
-    request.session->end_waiting();
-  }
-}
-
 void QueryCoordinator::retry_waiting_requests() {
   if (waiting_ids_.empty()) return;
   const MonotonicTime now = loop_.get_time();
@@ -469,43 +367,20 @@ void QueryCoordinator::handle_statement_result(std::uint64_t id, std::size_t ind
   if (--request.unfinished_count == 0) complete_statements(id, request);
 }
 
-std::optional<std::int64_t> QueryCoordinator::cross_check_age(const Request& request,
-                                                              std::int64_t age_ms,
-                                                              TimestampMs epoch_time) const {
-  const EpochTimeline& timeline = view_.get_timeline();
-  const Duration elapsed = std::max(loop_.get_iteration_time() - request.receive_time, Duration());
-  return find_corrected_age_ms(
-      age_ms, elapsed, epoch_time,
-      std::max(dispatcher_.get_newest_applied_time(), timeline.get_closed_entry().timestamp));
-}
-
 bool QueryCoordinator::try_restart_request(std::uint64_t id, Request& request) {
-  if (request.is_restarted || request.options.at_epoch ||
-      std::ranges::none_of(request.response.results, has_undeclared_property) ||
+  const auto invalid_count =
+      std::ranges::count_if(request.response.results, has_undeclared_property);
+  if (invalid_count == 0 || request.schema_restart_count > 0 || request.options.at_epoch ||
       !requeue_request(id, request)) {
     return false;
   }
-  request.is_restarted = request.has_invalid_statement = true;
+  ++request.schema_restart_count;
+  request.invalid_count += static_cast<std::size_t>(invalid_count);
   return true;
 }
 
 bool QueryCoordinator::requeue_request(std::uint64_t id, Request& request) {
-  if (request.is_ordered()) {
-    Session& session = *request.session;
-    // A later request of the connection must not read an older epoch than this one.
-    if (session.get_begun_count() != request.session_index || session.has_waiting_requests()) {
-      return false;
-    }
-    session.end_request(request.response.label.epoch, false);
-    session.begin_waiting();
-  }
-  for (PendingStatement& statement : request.statements) {
-    statement.plan = std::move(statement.started_plan);
-  }
-  request.is_waiting = true;
-  request.outcome = EpochOutcome::kAwaitingContact;
-  request.is_age_corrected = false;
-  request.result_bytes = 0;
+  if (!request.try_abandon_epoch()) return false;
   view_.request_probe();
   waiting_ids_.push_back(id);
   loop_.defer_task([this] { retry_waiting_requests(); });
@@ -514,35 +389,26 @@ bool QueryCoordinator::requeue_request(std::uint64_t id, Request& request) {
 
 void QueryCoordinator::complete_statements(std::uint64_t id, Request& request) {
   if (try_restart_request(id, request)) return;
-  if (request.is_age_corrected || !request.is_label_reported()) {
-    return finish_request(id, request, nullptr);
-  }
-  const bool is_verified =
-      request.is_confirmed_after_arrival || pause_detector_.is_verified(request.witness_round);
-  if (!is_verified && (request.options.max_staleness || !pause_detector_.is_isolated())) {
+  if (!request.is_label_reported()) return finish_request(id, request, nullptr);
+  const AgeVerdict verdict =
+      freshness_.verify_age(request.age, request.options, dispatcher_.get_newest_applied_time());
+  if (verdict == AgeVerdict::kFinal) return finish_request(id, request, nullptr);
+  if (verdict == AgeVerdict::kAwaitingWitness) {
+    request.state = RequestState::kAwaitingWitness;
     return witness_waiting_ids_.push_back(id);
   }
-
   SnapshotLabel& label = request.response.label;
-  std::optional<std::int64_t> age_ms = cross_check_age(request, label.age_ms, request.aged_time);
-  const bool is_proven = is_age_proven(request);
-  if (!is_proven) {
-    const std::int64_t lost_ms = view_.get_freshness().get_lost_ms() - request.lost_ms;
-    age_ms = is_verified ? std::max(label.age_ms + lost_ms, age_ms.value_or(0)) : kUnknownAgeMs;
-  }
-  if (!age_ms) return finish_request(id, request, nullptr);
-  request.is_age_corrected = true;
-  label.age_ms = *age_ms;
-  if (exceeds_max_staleness(request.options, *age_ms)) {
-    // A witness with a fast clock looks like a pause, so a fresh epoch may be one probe away.
-    if (!is_proven && requeue_request(id, request)) return;
+  label.age_ms = request.age.get_age_ms();
+  if (verdict == AgeVerdict::kStaleAfterPause && requeue_request(id, request)) return;
+  if (verdict != AgeVerdict::kRaised) {
     const Error error =
         make_error(ErrorCode::kStaleSnapshot,
                    "epoch {} is up to {} ms old by another server's clock; max_staleness_ms is {}",
-                   label.epoch, *age_ms, *request.options.max_staleness / 1ms);
+                   label.epoch, label.age_ms, *request.options.max_staleness / 1ms);
     return finish_request(id, request, &error);
   }
   // The statements run again, because they may have read epochgraph.age_ms().
+  request.state = RequestState::kExecuting;
   for (PendingStatement& statement : request.statements) statement.plan = statement.started_plan;
   request.result_bytes = 0;
   request.unfinished_count = 1;
@@ -551,19 +417,12 @@ void QueryCoordinator::complete_statements(std::uint64_t id, Request& request) {
 
 void QueryCoordinator::resume_witnessed_requests() {
   for (const std::uint64_t id : std::exchange(witness_waiting_ids_, {})) {
-    if (Request* request = requests_.find_object(id)) complete_statements(id, *request);
+    Request* request = requests_.find_object(id);
+    if (request == nullptr) continue;
+    GRAPH_CHECK(request->state == RequestState::kAwaitingWitness, "request {} awaits no witness",
+                id);
+    complete_statements(id, *request);
   }
-}
-
-bool QueryCoordinator::is_age_proven(const Request& request) const {
-  return request.is_age_corrected || request.is_confirmed_after_arrival ||
-         (pause_detector_.is_verified(request.witness_round) &&
-          request.lost_ms == view_.get_freshness().get_lost_ms());
-}
-
-bool QueryCoordinator::Request::is_label_reported() const {
-  return is_label_always_reported || statement_count == 0 ||
-         std::ranges::any_of(response.results, [](const auto& result) { return result.is_ok(); });
 }
 
 void QueryCoordinator::schedule_expiry(MonotonicTime time, MonotonicTime now) {
@@ -586,7 +445,7 @@ void QueryCoordinator::expire_requests() {
       abort_request(id, request, make_error(ErrorCode::kCancelled, "the client disconnected"));
     } else {
       earliest_deadline = std::min(earliest_deadline, request.response.deadline);
-      if (request.is_waiting && request.synchronization_deadline > now)
+      if (request.state == RequestState::kAwaitingEpoch && request.synchronization_deadline > now)
         earliest_deadline = std::min(earliest_deadline, request.synchronization_deadline);
     }
   });
@@ -594,52 +453,10 @@ void QueryCoordinator::expire_requests() {
   retry_waiting_requests();
 }
 
-Error QueryCoordinator::describe_wait_timeout(const Request& request) const {
-  const QueryOptions& options = request.options;
-  const EpochTimeline& timeline = view_.get_timeline();
-  if (request.compiling_count > 0) {
-    return make_error(ErrorCode::kDeadlineExceeded,
-                      "the timeout elapsed while the query was being compiled");
-  }
-  for (const Result<StatementResult>& result : request.response.results) {
-    if (result || !request.has_invalid_statement) continue;
-    Error error = make_timeout_error(view_, "the newest schema");
-    error.message += "; under the last known schema: " + result.get_error().message;
-    return error;
-  }
-  switch (request.outcome) {
-    case EpochOutcome::kAwaitingFreshness: {
-      std::string problem = view_.describe_problem();
-      if (const auto oldest =
-              timeline.get_closed_entry().watermarks->find_oldest(options.fresh_sources);
-          oldest && problem.empty()) {
-        problem = fmt::format("source {} lags or is down", oldest->source);
-      }
-      return make_error(ErrorCode::kStaleSnapshot, "no epoch is within max_staleness_ms ({}){}{}",
-                        *options.max_staleness / 1ms, problem.empty() ? "" : ": ", problem);
-    }
-    case EpochOutcome::kAwaitingCommit:
-      return make_timeout_error(
-          view_, fmt::format("epoch {} (the newest is {})",
-                             options.at_epoch.value_or(options.min_epoch.value_or(Epoch())),
-                             timeline.get_newest_epoch()));
-    case EpochOutcome::kUnknownSource:
-      return make_timeout_error(view_, "the newest list of sources, for fresh_sources");
-    case EpochOutcome::kAwaitingPositions:
-      return make_timeout_error(view_, "the events of min_positions to be accepted");
-    case EpochOutcome::kAwaitingClose:
-      return make_timeout_error(view_, "the required epoch to close");
-    default:
-      return make_timeout_error(view_, view_.is_leader_responsive()
-                                           ? "an earlier query on this connection"
-                                           : "the first contact with the sequencers");
-  }
-}
-
 void QueryCoordinator::abort_request(std::uint64_t id, Request& request,
                                      const std::optional<Error>& error) {
-  if (request.outcome != EpochOutcome::kChosen) {
-    const Error request_error = error ? *error : describe_wait_timeout(request);
+  if (!request.has_epoch()) {
+    const Error request_error = error ? *error : describe_wait_timeout(request, view_);
     return finish_request(id, request, &request_error);
   }
   for (std::size_t index = 0; index < request.statement_count; ++index) {
@@ -653,7 +470,7 @@ void QueryCoordinator::abort_request(std::uint64_t id, Request& request,
     request.response.results[index] = error ? *error : runner_.describe_timeout(run_id);
     runner_.cancel_statement(run_id);
   }
-  if (is_age_proven(request) || !request.is_label_reported()) {
+  if (freshness_.is_age_proven(request.age) || !request.is_label_reported()) {
     return finish_request(id, request, nullptr);
   }
   const Error request_error = error.value_or(make_error(
@@ -664,16 +481,11 @@ void QueryCoordinator::abort_request(std::uint64_t id, Request& request,
 }
 
 void QueryCoordinator::finish_request(std::uint64_t id, Request& request, const Error* error) {
-  end_waiting(request);
   for (std::size_t index = 0; index < request.statement_count; ++index) {
     if (error != nullptr || !request.response.results[index]) {
       const Error& cause = error != nullptr ? *error : request.response.results[index].get_error();
       ++metrics_.query_error_counts[get_error_name(cause.code)];
     }
-  }
-  if (request.outcome == EpochOutcome::kChosen && request.is_ordered()) {
-    request.session->end_request(request.response.label.epoch,
-                                 error == nullptr && request.is_label_reported());
   }
   const MonotonicTime now = loop_.get_time();
   const Duration elapsed = now - request.receive_time;
@@ -685,25 +497,8 @@ void QueryCoordinator::finish_request(std::uint64_t id, Request& request, const 
     slow_query_log_.log_query(request.statements[0].text, elapsed, request.response, error, now);
   }
 
-  pending_statement_count_.add_amount(
-      -static_cast<std::int64_t>(std::max<std::size_t>(request.statement_count, 1)));
-  pending_bytes_.add_amount(-static_cast<std::int64_t>(request.input_bytes));
-  GRAPH_CHECK(
-      pending_statement_count_.get_own_amount() >= 0 && pending_bytes_.get_own_amount() >= 0,
-      "request {} releases more than is pending", id);
-  request.statements.resize(std::min(request.statements.size(), kMaxRetainedStatementCount));
-  for (PendingStatement& statement : request.statements) {
-    if (statement.text.capacity() > kMaxRetainedTextBytes) std::string().swap(statement.text);
-    statement.parameters = {};
-    statement.plan = nullptr;
-    statement.started_plan = nullptr;
-  }
-  request.session = nullptr;
-  request.options = {};
-  request.outcome = EpochOutcome::kAwaitingContact;
-  request.result_bytes = 0;
-  request.compiling_count = 0;
-  request.is_age_corrected = request.is_restarted = false;
+  admission_.release_request(request.statement_count, request.input_bytes);
+  request.end_request(error != nullptr);
   QueryCallback callback = std::move(request.callback);
   QueryResponse response = std::move(request.response);
   request.response.results.clear();
@@ -727,8 +522,7 @@ std::vector<RunningQuery> QueryCoordinator::list_queries() const {
     const PendingStatement& statement = running == statements.end() ? statements[0] : *running;
     queries.push_back({id, abbreviate_query(statement.text), std::nullopt, now - receive_time,
                        runner_.is_low_priority(statement.run_id)});
-    if (request.outcome == EpochOutcome::kChosen)
-      queries.back().epoch = request.response.label.epoch;
+    if (request.has_epoch()) queries.back().epoch = request.response.label.epoch;
   }
   return queries;
 }
@@ -750,7 +544,7 @@ void QueryCoordinator::interrupt_query(const Session& session) {
 
 void QueryCoordinator::write_metrics(MetricWriter& writer) const {
   writer.add_gauge("queries_pending", "Queries that are waiting or executing.",
-                   pending_statement_count_.get_own_amount());
+                   admission_.get_pending_count());
   writer.add_gauge("queries_queued", "Queries that wait for a concurrency slot.",
                    runner_.get_queued_count());
   writer.add_counter("query_compilations_total", "Misses of the gateway's plan cache.",

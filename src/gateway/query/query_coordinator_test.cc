@@ -15,8 +15,7 @@ constexpr std::string_view kStorageQuery = "MATCH (a:A {id: 1}) RETURN a.id";
 // The fake replicas cannot execute a sub-request, so they stay paused: kStorageQuery never ends.
 class QueryCoordinatorTest : public testing::Test {
  protected:
-  explicit QueryCoordinatorTest(ClusterVersion cluster_version = kNewestClusterVersion)
-      : cluster(cluster_version) {
+  QueryCoordinatorTest() {
     for (const ServerId server : FakeCluster::kReplicas) cluster.get_loop(server).pause_tasks();
     cluster.commit_schema(*parse_schema_json(R"({"nodes": {"A": {"id": "int"}}})"));
     cluster.run_for(50ms);
@@ -24,7 +23,7 @@ class QueryCoordinatorTest : public testing::Test {
 
   Outcome<QueryResponse>& send_request(QueryRequest request) {
     Outcome<QueryResponse>& outcome = outcomes.emplace_back();
-    gateway.execute_queries(std::move(request), outcome.make_callback(cluster));
+    gateway.get_frontend().execute_queries(std::move(request), outcome.make_callback(cluster));
     return outcome;
   }
   Outcome<QueryResponse>& send_query(std::string_view text, QueryOptions options = {}) {
@@ -50,13 +49,21 @@ class QueryCoordinatorTest : public testing::Test {
   FakeCluster cluster;
   Gateway& gateway =
       cluster.start_gateway({.max_concurrent_queries = 4, .max_pending_queries = 53});
-  SessionPtr session = Gateway::create_session();
+  SessionPtr session = QueryFrontend::create_session();
 };
 
-// At this version no reply waits for a witness, so one that is not immediate has another cause.
+// The catalog gives no other server a role, so there is no witness to wait for. A reply that is not
+// immediate has another cause.
 class ImmediateReplyTest : public QueryCoordinatorTest {
  protected:
-  ImmediateReplyTest() : QueryCoordinatorTest(kThirdClusterVersion - 1) {}
+  ImmediateReplyTest() {
+    Catalog catalog = *gateway.get_catalog();
+    catalog.version = cluster.get_committed_epoch() + 1;
+    for (ServerDescriptor& server : catalog.topology.servers)
+      server.is_sequencer = server.is_storage = server.is_gateway;
+    cluster.commit_epoch({}, catalog);
+    cluster.run_for(50ms);
+  }
 };
 
 TEST_F(QueryCoordinatorTest, LabelsAResult) {
@@ -167,8 +174,8 @@ TEST(WorkerExecutionTest, AcceptsAnUnusedParameterAboveTheValueLimits) {
   Value parameters = Value::make_map({});
   for (int depth = 0; depth < 16; ++depth) parameters = Value::make_map({{"unused", parameters}});
   Outcome<QueryResponse> outcome;
-  gateway.execute_queries({{{"RETURN size(range(1, 100000))", parameters}}},
-                          outcome.make_callback(cluster));
+  gateway.get_frontend().execute_queries({{{"RETURN size(range(1, 100000))", parameters}}},
+                                         outcome.make_callback(cluster));
   EXPECT_EQ(outcome.wait_for_result(cluster)->results.at(0)->values.at(0).get_int(), 100'000);
 }
 
@@ -343,9 +350,9 @@ TEST_F(QueryCoordinatorTest, RefusesBeforeParsingWhenEvenCheapQueriesWaitTooLong
   for (int index = 0; index < 49; ++index) send_query(kLocalQuery);
   EXPECT_EQ(get_error(*send_query(kLocalQuery, {.timeout = 50ms}).result).code,
             ErrorCode::kThrottled);
-  EXPECT_TRUE(gateway.refuse_before_parsing(*session));
+  EXPECT_TRUE(gateway.get_frontend().refuse_before_parsing(*session));
   EXPECT_FALSE(send_query(kLocalQuery).result);
-  EXPECT_FALSE(gateway.refuse_before_parsing(*session));
+  EXPECT_FALSE(gateway.get_frontend().refuse_before_parsing(*session));
 }
 
 TEST_F(ImmediateReplyTest, OtherQueriesCannotGetACheapOneRefusedOrQueued) {
@@ -356,7 +363,7 @@ TEST_F(ImmediateReplyTest, OtherQueriesCannotGetACheapOneRefusedOrQueued) {
     cluster.run_for(10ms);
     const auto& result = send_query(kLocalQuery, {.timeout = 50ms}).result;
     EXPECT_TRUE(result && *result && (*result)->results.at(0));
-    EXPECT_FALSE(gateway.refuse_before_parsing(*session));
+    EXPECT_FALSE(gateway.get_frontend().refuse_before_parsing(*session));
     cluster.run_for(5s);
   }
 }
@@ -375,7 +382,7 @@ TEST_F(QueryCoordinatorTest, ListsAndCancelsAScan) {
 
 TEST_F(QueryCoordinatorTest, CancelsTheQueriesOfADisconnectedClient) {
   auto& outcome = send_query(kStorageQuery, {.timeout = 1h});
-  Gateway::close_session(*session);
+  QueryFrontend::close_session(*session);
   EXPECT_EQ(get_error(outcome.wait_for_result(cluster)).code, ErrorCode::kCancelled);
 }
 

@@ -27,7 +27,7 @@ struct StreamSeq {
 };
 
 // One client connection. Its queries get non-decreasing epochs in the order of the calls of
-// Gateway::execute_queries, also while several are in flight.
+// QueryFrontend::execute_queries, also while several are in flight.
 class Session;
 using SessionPtr = std::shared_ptr<Session>;
 
@@ -46,7 +46,7 @@ struct QueryOptions {
 };
 
 struct Statement {
-  // Valid only during the call of Gateway::execute_queries.
+  // Valid only during the call of QueryFrontend::execute_queries.
   std::string_view text;
   Value parameters;  // A map, or null for none.
 };
@@ -91,6 +91,8 @@ struct QueryResponse {
 
 // Fails if no epoch could be chosen. A statement's own error is in QueryResponse::results.
 using QueryCallback = absl::AnyInvocable<void(Result<QueryResponse>)>;
+
+inline constexpr std::size_t kMaxListedQueryCount = 1000;
 
 struct RunningQuery {
   std::uint64_t id = 0;

@@ -50,7 +50,7 @@ auto* find_attempt(Attempts& attempts, ServerId server) {
 }  // namespace
 
 ReadDispatcher::ReadDispatcher(const ServerContext& context, const GatewaySettings& settings,
-                               ClusterView& view, GatewayMetrics& metrics)
+                               ClusterView& view, QueryMetrics& metrics)
     : context_(context),
       view_(view),
 
@@ -75,7 +75,7 @@ void ReadDispatcher::start() {
 }
 
 void ReadDispatcher::apply_view() {
-  const EpochTimeline& timeline = view_.get_timeline();
+  const TimelineView& timeline = view_.get_timeline();
   if (std::exchange(closed_epoch_, timeline.get_closed_epoch()) != timeline.get_closed_epoch()) {
     silent_partitions_.clear();
   }

@@ -51,7 +51,7 @@ class ReadListener {
 class ReadDispatcher {
  public:
   ReadDispatcher(const ServerContext& context, const GatewaySettings& settings, ClusterView& view,
-                 GatewayMetrics& metrics);
+                 QueryMetrics& metrics);
 
   void start();
 
@@ -146,7 +146,7 @@ class ReadDispatcher {
   const ServerContext& context_;
   const ClusterView& view_;
 
-  GatewayMetrics& metrics_;
+  QueryMetrics& metrics_;
 
   ReplicaSelector selector_;
   CatalogPtr placement_catalog_;

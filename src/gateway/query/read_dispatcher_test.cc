@@ -3,6 +3,7 @@
 #include <gmock/gmock.h>
 
 #include "gateway/fake_cluster.h"
+#include "gateway/view/cluster_follower.h"
 
 namespace epochgraph {
 namespace {
@@ -16,7 +17,7 @@ class ReadDispatcherTest : public testing::Test, public ReadListener {
     context.messenger.register_handler<ServerReport>([this](ServerId sender, ServerReport&&) {
       dispatcher.record_activity(sender, context.loop.get_time());
     });
-    view.start();
+    follower.start();
     cluster.run_for(100ms);
   }
 
@@ -50,8 +51,9 @@ class ReadDispatcherTest : public testing::Test, public ReadListener {
   FakeCluster cluster;
   ServerContext& context = cluster.get_gateway_context();
   GatewaySettings settings;
-  GatewayMetrics metrics;
-  ClusterView view{context, settings};
+  QueryMetrics metrics;
+  ClusterFollower follower{context, settings};
+  ClusterView& view = follower.get_view();
 
   ReadDispatcher dispatcher{context, settings, view, metrics};
   int reply_count = 0;

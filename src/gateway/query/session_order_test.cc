@@ -3,6 +3,7 @@
 
 #include "gateway/fake_cluster.h"
 #include "gateway/query/session.h"
+#include "gateway/shared_gateway_state.h"
 #include "gateway/status/gateway_directory.h"
 #include "gateway/view/cluster_view.h"
 #include "model/schema_json.h"
@@ -11,26 +12,35 @@ namespace epochgraph {
 namespace {
 
 SessionPtr create_client_session() {
-  SessionPtr session = Gateway::create_session();
+  SessionPtr session = QueryFrontend::create_session();
   session->require_synchronization();
   return session;
 }
 
+struct TestWorker {
+  TestWorker(const ServerContext& context, SharedGatewayState& shared)
+      : view(context, settings, shared.publisher), frontend(context, settings, view, shared) {}
+
+  GatewaySettings settings;
+  ClusterView view;
+  QueryFrontend frontend;
+};
+
 TEST(SessionOrderTest, WorkerWithAPendingUpdateReadsTheAcknowledgedEpoch) {
   FakeCluster cluster;
   SimulatedServer& server = cluster.simulator.get_server(FakeCluster::kGateway);
-  auto& primary = server.add_role<Gateway>(GatewaySettings());
-  auto& worker = server.add_worker<Gateway>(GatewaySettings(), &primary);
-  ASSERT_TRUE(primary.start() && worker.start());
+  auto& gateway = server.add_role<Gateway>(GatewaySettings());
+  auto& worker = server.add_worker<TestWorker>(gateway.get_shared_state());
+  ASSERT_TRUE(gateway.start());
   cluster.run_for(200ms);
   Epoch acknowledged_epoch;
   Outcome<QueryResponse> outcome;
-  primary.put_schema({*parse_schema_json(R"({"nodes": {"A": {"id": "int"}}})")}, 1s,
-                     [&](Result<Epoch> epoch) {
-                       acknowledged_epoch = *epoch;
-                       ASSERT_LT(worker.get_view().get_timeline().get_closed_epoch(), *epoch);
-                       worker.execute_queries({{{"RETURN 1"}}}, outcome.make_callback(cluster));
-                     });
+  gateway.put_schema(
+      {*parse_schema_json(R"({"nodes": {"A": {"id": "int"}}})")}, 1s, [&](Result<Epoch> epoch) {
+        acknowledged_epoch = *epoch;
+        ASSERT_LT(worker.view.get_timeline().get_closed_epoch(), *epoch);
+        worker.frontend.execute_queries({{{"RETURN 1"}}}, outcome.make_callback(cluster));
+      });
   const Epoch read_epoch = outcome.wait_for_result(cluster)->label.epoch;
   EXPECT_GE(read_epoch, acknowledged_epoch);
 }
@@ -43,7 +53,8 @@ TEST(SessionOrderTest, FirstQueryReadsWhatAnotherGatewayMayHaveReported) {
   const Epoch closed_epoch = cluster.closed_epoch;
   const SessionPtr session = create_client_session();
   Outcome<QueryResponse> first;
-  gateway.execute_queries({{{"RETURN 1"}}, {}, session}, first.make_callback(cluster));
+  gateway.get_frontend().execute_queries({{{"RETURN 1"}}, {}, session},
+                                         first.make_callback(cluster));
   cluster.run_for(50ms);
   cluster.is_feeding = true;
   EXPECT_GE(first.wait_for_result(cluster)->label.epoch, closed_epoch);
@@ -56,21 +67,23 @@ TEST(SessionOrderTest, FirstQueryIsAnsweredWithoutALeader) {
   cluster.hint.leader.reset();
   cluster.run_for(50ms);
   Outcome<QueryResponse> short_query, late_query;
-  gateway.execute_queries({{{"RETURN 1"}}, {.timeout = 30ms}, create_client_session()},
-                          short_query.make_callback(cluster));
+  gateway.get_frontend().execute_queries(
+      {{{"RETURN 1"}}, {.timeout = 30ms}, create_client_session()},
+      short_query.make_callback(cluster));
   EXPECT_TRUE(short_query.wait_for_result(cluster));
   EXPECT_LT(short_query.elapsed, 15ms);
   cluster.run_for(3s);
-  gateway.execute_queries({{{"RETURN 1"}}, {}, create_client_session()},
-                          late_query.make_callback(cluster));
+  gateway.get_frontend().execute_queries({{{"RETURN 1"}}, {}, create_client_session()},
+                                         late_query.make_callback(cluster));
   EXPECT_TRUE(late_query.wait_for_result(cluster));
   EXPECT_LT(late_query.elapsed, 5ms);
 }
 
 Epoch read_epoch(FakeCluster& cluster, Gateway& gateway, QueryOptions options = {}) {
   Outcome<QueryResponse> outcome;
-  gateway.execute_queries({{{"RETURN 1"}}, std::move(options), create_client_session()},
-                          outcome.make_callback(cluster));
+  gateway.get_frontend().execute_queries(
+      {{{"RETURN 1"}}, std::move(options), create_client_session()},
+      outcome.make_callback(cluster));
   return outcome.wait_for_result(cluster)->label.epoch;
 }
 

@@ -26,7 +26,7 @@ constexpr std::int64_t kExpensivePerCostlyWork = 10;
 
 StatementRunner::StatementRunner(EventLoop& loop, const GatewaySettings& settings,
                                  ReadDispatcher& dispatcher, ConcurrencyLimit& concurrency_limit,
-                                 GatewayMetrics& metrics, CompletionHandler handler)
+                                 QueryMetrics& metrics, CompletionHandler handler)
     : loop_(loop),
       settings_(settings),
       dispatcher_(dispatcher),

@@ -29,6 +29,7 @@
 #include "gateway/query/plan_costs.h"
 #include "gateway/query/query_types.h"
 #include "gateway/query/read_dispatcher.h"
+#include "gateway/query/shared_query_load.h"
 #include "gateway/query/worker_execution.h"
 #include "query/coordinator/query_execution.h"
 
@@ -54,12 +55,12 @@ class StatementRunner final : private ReadListener {
       std::uint64_t request_id, std::size_t statement_index, Result<StatementResult> result)>;
 
   StatementRunner(EventLoop& loop, const GatewaySettings& settings, ReadDispatcher& dispatcher,
-                  ConcurrencyLimit& concurrency_limit, GatewayMetrics& metrics,
+                  ConcurrencyLimit& concurrency_limit, QueryMetrics& metrics,
                   CompletionHandler handler);
 
   // See SharedCounter::share_total_with.
-  void share_limits_with(const StatementRunner& other) {
-    low_running_count_.share_total_with(other.low_running_count_);
+  void share_limits_with(const SharedQueryLoad& load) {
+    low_running_count_.share_total_with(load.low_running_count);
   }
 
   CostClass predict_cost(std::string_view text) const;
@@ -152,7 +153,7 @@ class StatementRunner final : private ReadListener {
   const GatewaySettings& settings_;
   ReadDispatcher& dispatcher_;
   ConcurrencyLimit& concurrency_limit_;
-  GatewayMetrics& metrics_;
+  QueryMetrics& metrics_;
   CompletionHandler handler_;
   SlotPool<Run> runs_;
   std::vector<std::unique_ptr<QueryExecution>> idle_executions_;

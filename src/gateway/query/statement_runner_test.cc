@@ -3,6 +3,7 @@
 #include <gmock/gmock.h>
 
 #include "gateway/fake_cluster.h"
+#include "gateway/view/cluster_follower.h"
 #include "model/schema_json.h"
 #include "query/plan/plan_compiler.h"
 #include "query/planner/planner.h"
@@ -18,9 +19,11 @@ class StatementRunnerTest : public testing::Test {
   StatementRunnerTest() {
     for (const ServerId server : FakeCluster::kReplicas) cluster.get_loop(server).pause_tasks();
     cluster.commit_schema(*parse_schema_json(R"({"nodes": {"A": {"id": "int"}}})"));
-    other_runner.share_limits_with(runner);
+    const SharedQueryLoad load;
+    runner.share_limits_with(load);
+    other_runner.share_limits_with(load);
     dispatcher.start();
-    view.start();
+    follower.start();
     cluster.run_for(100ms);
   }
 
@@ -45,8 +48,9 @@ class StatementRunnerTest : public testing::Test {
   FakeCluster cluster;
   ServerContext& context = cluster.get_gateway_context();
   GatewaySettings settings{.max_low_priority_queries = 2, .query = {.expensive_work_units = 1000}};
-  GatewayMetrics metrics;
-  ClusterView view{context, settings};
+  QueryMetrics metrics;
+  ClusterFollower follower{context, settings};
+  ClusterView& view = follower.get_view();
   ReadDispatcher dispatcher{context, settings, view, metrics};
   ConcurrencyLimit limit{settings};
   StatementRunner runner{context.loop, settings, dispatcher, limit, metrics, make_handler()};

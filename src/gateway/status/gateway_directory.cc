@@ -10,32 +10,27 @@ constexpr Duration kAnnouncementLifetime = 2s;
 
 }  // namespace
 
-GatewayDirectory::GatewayDirectory(const ServerContext& context, ClusterView& view,
-                                   const PauseDetector& pause_detector,
+GatewayDirectory::GatewayDirectory(const ServerContext& context, ClusterFollower& follower,
+                                   const FreshnessMonitor& freshness,
                                    absl::AnyInvocable<bool() const> is_ready)
     : context_(context),
-      view_(view),
-      pause_detector_(pause_detector),
+      view_(follower.get_view()),
+      freshness_(freshness),
       is_ready_(std::move(is_ready)) {
   context.messenger.register_handler<ReadinessAnnouncement>(
-      [this, &view](ServerId sender, ReadinessAnnouncement announcement) {
+      [this, &follower](ServerId sender, ReadinessAnnouncement announcement) {
         peers_[sender] = {announcement.is_ready, context_.loop.get_time()};
-        view.record_closed_epoch(announcement.closed_epoch);
+        follower.record_closed_epoch(announcement.closed_epoch);
         if (!announcement.needs_reply) return;
         context_.messenger.send_message(
             sender,
-            ReadinessAnnouncement{is_ready_(), false, view.get_timeline().get_closed_epoch()});
+            ReadinessAnnouncement{is_ready_(), false, view_.get_timeline().get_closed_epoch()});
       });
   context.messenger.register_connection_loss_handler([this](ServerId peer) { peers_.erase(peer); });
-  view.add_listener([this] { announce_if_due(); });
-}
-
-bool GatewayDirectory::is_enabled() const {
-  return view_.get_timeline().get_newest_catalog()->cluster_version >= kThirdClusterVersion;
+  follower.get_view().add_listener([this] { announce_if_due(); });
 }
 
 void GatewayDirectory::announce_if_due() {
-  if (!is_enabled()) return;
   const MonotonicTime now = context_.loop.get_iteration_time();
   const bool is_ready = is_ready_();
   if (std::exchange(was_ready_, is_ready) == is_ready && now < next_announcement_time_) return;
@@ -59,20 +54,7 @@ GatewayDirectory::ReadinessMap GatewayDirectory::list_running_peers() const {
 }
 
 BoltRoutes GatewayDirectory::list_bolt_routes() const {
-  return select_routes(list_running_peers());
-}
-
-BoltRoutes GatewayDirectory::list_bolt_routes(const ClusterSummary& summary) const {
-  ReadinessMap readiness;
-  for (const ServerDescriptor& server : view_.get_topology().servers) {
-    const auto node = std::ranges::find(summary.nodes, server.name, &NodeSummary::node);
-    if (node != summary.nodes.end() && node->state != "down")
-      readiness[server.id] = node->state == "serving";
-  }
-  return select_routes(std::move(readiness));
-}
-
-BoltRoutes GatewayDirectory::select_routes(ReadinessMap readiness) const {
+  ReadinessMap readiness = list_running_peers();
   readiness[context_.server_id] = is_ready_();
   std::vector<std::string> ready_addresses;
   std::vector<std::string> running_addresses;
@@ -94,7 +76,7 @@ BoltRoutes GatewayDirectory::select_routes(ReadinessMap readiness) const {
   std::ranges::copy(running_addresses, std::back_inserter(all_addresses));
   // A gateway that hears no other server is probably cut off, and must not keep the queries.
   const bool is_isolated = running_addresses.size() == 1 && !silent_addresses.empty() &&
-                           !pause_detector_.has_recent_reply();
+                           !freshness_.has_recent_witness();
   return {all_addresses, is_isolated ? silent_addresses : all_addresses, false};
 }
 

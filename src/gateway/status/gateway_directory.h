@@ -1,13 +1,13 @@
 // Which gateways are ready, for clients that choose among them. Each gateway announces its own
-// readiness to all others, at an interval and after each change, from cluster version 3 on.
+// readiness to all others, at an interval and after each change.
 // Threads: the event loop's.
 #pragma once
 
 #include <map>
 
-#include "gateway/freshness/pause_detector.h"
+#include "gateway/freshness/freshness_monitor.h"
 #include "gateway/status/cluster_status.h"
-#include "gateway/view/cluster_view.h"
+#include "gateway/view/cluster_follower.h"
 #include "rpc/message_types.h"
 
 namespace epochgraph {
@@ -21,13 +21,10 @@ struct ReadinessAnnouncement {
 
 class GatewayDirectory {
  public:
-  GatewayDirectory(const ServerContext& context, ClusterView& view,
-                   const PauseDetector& pause_detector, absl::AnyInvocable<bool() const> is_ready);
+  GatewayDirectory(const ServerContext& context, ClusterFollower& follower,
+                   const FreshnessMonitor& freshness, absl::AnyInvocable<bool() const> is_ready);
 
-  bool is_enabled() const;
   BoltRoutes list_bolt_routes() const;
-  // For use unless is_enabled(): takes the other gateways' states from `summary`.
-  BoltRoutes list_bolt_routes(const ClusterSummary& summary) const;
 
  private:
   // Whether each gateway that is known to run is ready.
@@ -39,11 +36,10 @@ class GatewayDirectory {
 
   void announce_if_due();
   ReadinessMap list_running_peers() const;
-  BoltRoutes select_routes(ReadinessMap readiness) const;
 
   const ServerContext& context_;
   const ClusterView& view_;
-  const PauseDetector& pause_detector_;
+  const FreshnessMonitor& freshness_;
   absl::AnyInvocable<bool() const> is_ready_;
   std::map<ServerId, Peer> peers_;
   bool was_ready_ = false;

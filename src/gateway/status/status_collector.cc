@@ -9,17 +9,13 @@ constexpr Duration kLongTimeout = 1s;
 
 }  // namespace
 
-StatusCollector::StatusCollector(const ServerContext& context, const ClusterView& view,
-                                 absl::AnyInvocable<void(ServerId)> record_activity)
+StatusCollector::StatusCollector(const ServerContext& context, const ClusterFollower& follower)
     : context_(context),
-      view_(view),
-      record_activity_(std::move(record_activity)),
+      follower_(follower),
       next_round_id_((context.loop.generate_random() >> 1) + 1) {}
 
 void StatusCollector::start() {
   Messenger& messenger = context_.messenger;
-  messenger.register_handler<ServerReport>(
-      [this](ServerId sender, ServerReport&& report) { handle_report(sender, std::move(report)); });
   messenger.register_handler<ClusterStatusReply>(
       [this](ServerId sender, ClusterStatusReply&& status) {
         handle_sequencer_status(sender, std::move(status));
@@ -37,7 +33,7 @@ void StatusCollector::gather_reports(Content content, Callback callback) {
   round.timer =
       context_.loop.start_timer(is_status && !versions_.empty() ? kStatusTimeout : kLongTimeout,
                                 [this, content] { finish_round(content); });
-  for (const ServerDescriptor& server : view_.get_topology().servers) {
+  for (const ServerDescriptor& server : follower_.get_topology().servers) {
     const bool is_local = server.id == context_.server_id;
     if (content == Content::kLocalMetrics && !is_local) continue;
     context_.messenger.send_message(server.id, ServerReportRequest{round.id, !is_status});
@@ -46,12 +42,12 @@ void StatusCollector::gather_reports(Content content, Callback callback) {
     if (is_awaited) round.awaited_servers.insert(server.id);
     if (!is_status || !server.is_sequencer) continue;
     context_.messenger.send_message(server.id, ClusterStatusRequest{round.id});
-    if (is_awaited || view_.get_next_hop() == server.id) round.awaited_sequencers.insert(server.id);
+    if (is_awaited || follower_.get_next_hop() == server.id)
+      round.awaited_sequencers.insert(server.id);
   }
 }
 
 void StatusCollector::handle_report(ServerId sender, ServerReport report) {
-  record_activity_(sender);
   silent_servers_.erase(sender);
   disconnected_servers_.erase(sender);
   versions_[sender] = report.version;

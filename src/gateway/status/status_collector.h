@@ -13,7 +13,7 @@
 #include <string>
 #include <vector>
 
-#include "gateway/view/cluster_view.h"
+#include "gateway/view/cluster_follower.h"
 #include "rpc/status_messages.h"
 
 namespace epochgraph {
@@ -33,12 +33,11 @@ class StatusCollector {
   using Callback = absl::AnyInvocable<void(std::shared_ptr<const ClusterReports>)>;
   enum class Content : std::uint8_t { kStatus, kLocalMetrics, kClusterMetrics };
 
-  // `record_activity` is called with the sender of each report.
-  StatusCollector(const ServerContext& context, const ClusterView& view,
-                  absl::AnyInvocable<void(ServerId)> record_activity);
+  StatusCollector(const ServerContext& context, const ClusterFollower& follower);
 
   void start();
   void gather_reports(Content content, Callback callback);
+  void handle_report(ServerId sender, ServerReport report);
 
  private:
   struct Round {
@@ -51,15 +50,13 @@ class StatusCollector {
     std::vector<Callback> callbacks;
   };
 
-  void handle_report(ServerId sender, ServerReport report);
   void handle_sequencer_status(ServerId sender, ClusterStatusReply status);
   void handle_connection_loss(ServerId peer);
   void finish_complete_rounds();
   void finish_round(Content content);
 
   const ServerContext& context_;
-  const ClusterView& view_;
-  absl::AnyInvocable<void(ServerId)> record_activity_;
+  const ClusterFollower& follower_;
   std::uint64_t next_round_id_;
   std::map<Content, Round> rounds_;
   std::set<ServerId> silent_servers_;

@@ -6,7 +6,6 @@
 #include <set>
 
 #include "gateway/deadline.h"
-#include "gateway/view/epoch_choice.h"
 #include "gateway/view/restore_state.h"
 #include "rpc/metadata/recovery_record.h"
 #include "rpc/server_descriptor.h"
@@ -33,7 +32,7 @@ std::string join_names(std::vector<std::string> names) {
   return fmt::format("{}", fmt::join(names, ", "));
 }
 
-StreamSummary summarize_stream(const std::string& name, const EpochTimeline::StreamHistory& history,
+StreamSummary summarize_stream(const std::string& name, const StreamHistory& history,
                                const EpochTimeline& timeline, MonotonicTime now) {
   const Epoch saved_epoch = timeline.get_saved_epoch();
   StreamSummary stream{name, history.back().position, get_position_at(history, saved_epoch)};
@@ -48,7 +47,7 @@ StreamSummary summarize_stream(const std::string& name, const EpochTimeline::Str
 std::vector<StreamSummary> summarize_streams(const EpochTimeline& timeline,
                                              const Ingester::StreamErrors& errors,
                                              std::string_view prefix, MonotonicTime now) {
-  const EpochTimeline::StreamMap& histories = timeline.get_streams();
+  const StreamHistories& histories = timeline.get_streams();
   std::set<std::string_view> names;
   if (prefix.empty()) {
     for (const auto* entry : timeline.list_recent_streams(kMaxListedStreamCount)) {
@@ -210,12 +209,13 @@ std::string describe_sequencers(const ClusterSummary& summary) {
 
 // Each cause precedes its effects, so the first entry names the nodes at fault in every phase of
 // a failure: before the sequencers notice it, and after closing has stalled.
-void list_problems(const ClusterView& view, ClusterSummary& summary) {
+void list_problems(const ClusterFollower& follower, ClusterSummary& summary) {
+  const ClusterView& view = follower.get_view();
   std::vector<std::string>& problems = summary.problems;
   if (const Status restore = check_restore_is_complete(view.get_timeline()); !restore) {
     problems.push_back(restore.get_error().message);
   }
-  if (view.get_timeline().get_metadata().find_value(kUnprovenPositionsKey)) {
+  if (follower.get_timeline().get_metadata().find_value(kUnprovenPositionsKey)) {
     problems.push_back(
         fmt::format("a stream whose position the recovery did not prove accepts no events; {}",
                     kConfirmationRemedy));
@@ -223,7 +223,7 @@ void list_problems(const ClusterView& view, ClusterSummary& summary) {
   const std::string symptom = view.describe_problem();
   const bool has_leader = !summary.leader.empty();
   if (!has_leader) problems.push_back(symptom + ": " + describe_sequencers(summary));
-  if (const auto relay = view.get_relay(); relay && has_leader) {
+  if (const auto relay = follower.get_relay(); relay && has_leader) {
     problems.push_back(fmt::format("this gateway reaches the sequencer leader {} only through {}",
                                    summary.leader, view.get_server_name(*relay)));
   }
@@ -248,7 +248,7 @@ void list_problems(const ClusterView& view, ClusterSummary& summary) {
 // A member that has stopped following the log still reports `serving`, but adds no fault tolerance.
 void list_lagging_nodes(const ClusterView& view, const ClusterStatusReply& status,
                         MonotonicTime now, std::vector<std::string>& problems) {
-  const EpochTimeline& timeline = view.get_timeline();
+  const TimelineView& timeline = view.get_timeline();
   std::map<ServerId, Epoch> oldest_epochs;
   const auto check_member = [&](ServerId server, ReplicaState state, Epoch epoch) {
     if (state != ReplicaState::kServing || epoch >= timeline.get_closed_epoch()) return;
@@ -273,23 +273,18 @@ void list_lagging_nodes(const ClusterView& view, const ClusterStatusReply& statu
                                  timeline.get_closed_epoch(), join_names(std::move(names))));
 }
 
-// The age that a query without options would be told.
-std::optional<std::int64_t> find_closed_age_ms(const ClusterView& view, MonotonicTime now) {
-  const EpochChoice choice =
-      choose_epoch({QueryOptions(), Epoch(), now}, view.get_timeline(), view.get_freshness(), now);
-  return choice.outcome == EpochOutcome::kChosen ? std::optional(choice.age_ms) : std::nullopt;
-}
-
 }  // namespace
 
-ClusterSummary summarize_cluster(const ClusterView& view, const ClusterReports& reports,
+ClusterSummary summarize_cluster(const ClusterFollower& follower, const FreshnessMonitor& freshness,
+                                 const ClusterReports& reports,
                                  const Ingester::StreamErrors& stream_errors,
                                  std::string_view stream_prefix, MonotonicTime now) {
-  const EpochTimeline& timeline = view.get_timeline();
+  const ClusterView& view = follower.get_view();
+  const EpochTimeline& timeline = follower.get_timeline();
   ClusterSummary summary{.closed_epoch = timeline.get_closed_epoch(),
                          .committed_epoch = timeline.get_newest_epoch(),
                          .oldest_readable_epoch = timeline.get_horizon(),
-                         .age_ms = find_closed_age_ms(view, now),
+                         .age_ms = freshness.find_closed_age_ms(now),
                          .streams = summarize_streams(timeline, stream_errors, stream_prefix, now),
                          .stream_count = timeline.get_streams().size(),
                          .cluster_version = timeline.get_newest_catalog()->cluster_version};
@@ -299,7 +294,7 @@ ClusterSummary summarize_cluster(const ClusterView& view, const ClusterReports& 
     summary.throttle_reason = reports.sequencer_status->throttle_reason;
   }
   ServerSummarizer(view, reports, summary).add_servers();
-  list_problems(view, summary);
+  list_problems(follower, summary);
   if (reports.sequencer_status && view.is_leader_responsive())
     list_lagging_nodes(view, *reports.sequencer_status, now, summary.problems);
   if (reports.sequencer_status) {
@@ -331,20 +326,22 @@ MetricSamples merge_metrics(const Topology& topology, const ClusterReports& repo
   return samples;
 }
 
-void write_view_metrics(const ClusterView& view, MonotonicTime now, MetricWriter& writer) {
-  const EpochTimeline& timeline = view.get_timeline();
+void write_view_metrics(const ClusterFollower& follower, const FreshnessMonitor& freshness,
+                        MonotonicTime now, MetricWriter& writer) {
+  const ClusterView& view = follower.get_view();
+  const EpochTimeline& timeline = follower.get_timeline();
   writer.add_gauge("gateway_closed_epoch", "The newest closed epoch that the gateway knows.",
                    timeline.get_closed_epoch().value);
   writer.add_gauge("gateway_committed_epoch", "The newest committed epoch that the gateway knows.",
                    timeline.get_newest_epoch().value);
-  const std::optional<std::int64_t> age_ms = find_closed_age_ms(view, now);
+  const std::optional<std::int64_t> age_ms = freshness.find_closed_age_ms(now);
   writer.add_gauge(
       "closed_epoch_age_seconds", "Upper bound on the age of the closed epoch.",
       age_ms ? static_cast<double>(*age_ms) / 1000 : std::numeric_limits<double>::infinity());
   writer.add_gauge("leader_reachable", "Whether a sequencer leader confirms the gateway's probes.",
                    view.is_leader_responsive());
   writer.add_gauge("leader_relayed", "Whether the gateway reaches the leader through a follower.",
-                   view.get_relay().has_value());
+                   follower.get_relay().has_value());
   for (const StalledPartition& stalled : timeline.get_health().stalled_partitions) {
     writer.add_gauge("partition_stalled", "Present while the partition blocks closing.", 1,
                      {{"partition", std::to_string(stalled.partition.value)}});

@@ -2,14 +2,16 @@
 #pragma once
 
 #include "base/metric_writer.h"
+#include "gateway/freshness/freshness_monitor.h"
 #include "gateway/ingest/ingester.h"
 #include "gateway/status/cluster_status.h"
 #include "gateway/status/status_collector.h"
-#include "gateway/view/cluster_view.h"
+#include "gateway/view/cluster_follower.h"
 
 namespace epochgraph {
 
-ClusterSummary summarize_cluster(const ClusterView& view, const ClusterReports& reports,
+ClusterSummary summarize_cluster(const ClusterFollower& follower, const FreshnessMonitor& freshness,
+                                 const ClusterReports& reports,
                                  const Ingester::StreamErrors& stream_errors,
                                  std::string_view stream_prefix, MonotonicTime now);
 
@@ -18,6 +20,7 @@ MetricSamples merge_metrics(const Topology& topology, const ClusterReports& repo
                             bool is_local_only);
 
 // Epochs, streams and replicas, as this gateway sees them.
-void write_view_metrics(const ClusterView& view, MonotonicTime now, MetricWriter& writer);
+void write_view_metrics(const ClusterFollower& follower, const FreshnessMonitor& freshness,
+                        MonotonicTime now, MetricWriter& writer);
 
 }  // namespace epochgraph

@@ -73,7 +73,7 @@ TEST_F(StatusSummaryTest, NamesAServingReplicaThatHasStoppedFollowingTheLog) {
 TEST_F(StatusSummaryTest, BoltRoutesWaitForNoOtherServer) {
   cluster.get_loop(ServerId(5)).pause_tasks();
   std::optional<BoltRoutes> routes;
-  gateway.fetch_bolt_routes([&](BoltRoutes result) { routes = std::move(result); });
+  gateway.get_frontend().fetch_bolt_routes([&](BoltRoutes result) { routes = std::move(result); });
   EXPECT_TRUE(routes);
 }
 

@@ -9,7 +9,7 @@ namespace {
 
 class EpochChooser {
  public:
-  EpochChooser(const EpochConstraints& constraints, const EpochTimeline& timeline,
+  EpochChooser(const EpochConstraints& constraints, const TimelineView& timeline,
                const FreshnessTracker& freshness, MonotonicTime now)
       : constraints_(constraints), timeline_(timeline), freshness_(freshness), now_(now) {}
 
@@ -131,21 +131,21 @@ class EpochChooser {
   }
 
   const EpochConstraints& constraints_;
-  const EpochTimeline& timeline_;
+  const TimelineView& timeline_;
   const FreshnessTracker& freshness_;
   const MonotonicTime now_;
 };
 
 }  // namespace
 
-const std::string* find_unknown_source(const QueryOptions& options, const EpochTimeline& timeline) {
+const std::string* find_unknown_source(const QueryOptions& options, const TimelineView& timeline) {
   for (const std::string& name : options.fresh_sources) {
     if (!timeline.get_newest_entry().watermarks->has_source(name)) return &name;
   }
   return nullptr;
 }
 
-EpochChoice choose_epoch(const EpochConstraints& constraints, const EpochTimeline& timeline,
+EpochChoice choose_epoch(const EpochConstraints& constraints, const TimelineView& timeline,
                          const FreshnessTracker& freshness, MonotonicTime now) {
   // A timeline that includes a confirmed epoch knows every close that was acknowledged before that
   // probe, and so before this gateway started.

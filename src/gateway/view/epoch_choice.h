@@ -5,7 +5,7 @@
 
 #include "gateway/freshness/freshness_tracker.h"
 #include "gateway/query/query_types.h"
-#include "gateway/view/epoch_timeline.h"
+#include "gateway/view/timeline_view.h"
 
 namespace epochgraph {
 
@@ -47,11 +47,11 @@ struct EpochConstraints {
 };
 
 // A name in `options.fresh_sources` that is no source at the newest epoch, or nullptr.
-const std::string* find_unknown_source(const QueryOptions& options, const EpochTimeline& timeline);
+const std::string* find_unknown_source(const QueryOptions& options, const TimelineView& timeline);
 
 // Chooses the closed epoch where that satisfies the constraints. It chooses an unclosed one only
 // while closing is stalled, and then the oldest that will do, which a slow partition may have.
-EpochChoice choose_epoch(const EpochConstraints& constraints, const EpochTimeline& timeline,
+EpochChoice choose_epoch(const EpochConstraints& constraints, const TimelineView& timeline,
                          const FreshnessTracker& freshness, MonotonicTime now);
 
 }  // namespace epochgraph

@@ -2,6 +2,8 @@
 
 #include <gtest/gtest.h>
 
+#include "gateway/view/epoch_timeline.h"
+
 namespace epochgraph {
 namespace {
 

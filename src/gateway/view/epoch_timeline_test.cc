@@ -57,7 +57,7 @@ FeedUpdate make_update(std::uint64_t index) {
   return update;
 }
 
-void expect_equal_timelines(const EpochTimeline& actual, const EpochTimeline& expected) {
+void expect_equal_timelines(const TimelineView& actual, const EpochTimeline& expected) {
   ASSERT_EQ(actual.get_horizon(), expected.get_horizon());
   ASSERT_EQ(actual.get_closed_epoch(), expected.get_closed_epoch());
   ASSERT_EQ(actual.get_newest_epoch(), expected.get_newest_epoch());
@@ -73,65 +73,68 @@ void expect_equal_timelines(const EpochTimeline& actual, const EpochTimeline& ex
   EXPECT_EQ(actual.find_epoch_with_position(fmt::format("s{}", next_epoch), 1), std::nullopt);
 }
 
-TEST(TimelineMirrorTest, LaggingMirrorEqualsAnIndependentTimeline) {
+TEST(TimelineViewTest, LaggingViewEqualsAnIndependentTimeline) {
   const auto catalog = std::make_shared<Catalog>();
-  EpochTimeline primary(catalog), mirror(catalog), expected(catalog);
-  std::vector<EpochTimeline::MirrorChanges> changes;
+  EpochTimeline timeline(catalog), expected(catalog);
+  TimelineView view(catalog);
+  std::vector<TimelineChanges> changes;
   std::size_t applied_count = 0;
   for (std::uint64_t index = 0; index < 100; ++index) {
-    primary.set_mirror_horizon(mirror.get_horizon());
-    ASSERT_TRUE(primary.apply_update(make_update(index), {}));
-    changes.push_back(primary.export_changes());
-    if (mirror.has_history()) expect_equal_timelines(mirror, expected);
+    timeline.retain_positions_from(view.get_horizon());
+    ASSERT_TRUE(timeline.apply_update(make_update(index), {}));
+    changes.push_back(timeline.export_changes());
+    if (view.has_history()) expect_equal_timelines(view, expected);
     for (; index % 9 == 0 && applied_count < changes.size(); ++applied_count) {
-      mirror.apply_mirror_changes(changes[applied_count], {});
+      view.apply_changes(changes[applied_count], {});
       ASSERT_TRUE(expected.apply_update(make_update(applied_count), {}));
-      expect_equal_timelines(mirror, expected);
+      expect_equal_timelines(view, expected);
     }
   }
-  EXPECT_EQ(mirror.get_newest_catalog(), primary.get_newest_catalog());
-  primary.set_mirror_horizon(mirror.get_horizon());
-  ASSERT_TRUE(primary.apply_update(make_update(100), {}));
-  EXPECT_EQ(primary.get_streams().at("a").front().epoch, mirror.get_horizon());
+  EXPECT_EQ(view.get_newest_catalog(), timeline.get_newest_catalog());
+  timeline.retain_positions_from(view.get_horizon());
+  ASSERT_TRUE(timeline.apply_update(make_update(100), {}));
+  EXPECT_EQ(timeline.get_streams().at("a").front().epoch, view.get_horizon());
 }
 
-TEST(TimelineMirrorTest, MirrorListsPositionsWhileThePrimaryWrites) {
+TEST(TimelineViewTest, ViewListsPositionsWhileTheTimelineWrites) {
   EpochSummary base{Epoch(1)};
   for (int index = 0; index < 2000; ++index) base.positions.push_back({std::to_string(index), 1});
-  EpochTimeline primary(nullptr), mirror(nullptr);
-  ASSERT_TRUE(primary.apply_update({.base = base, .previous_epoch = Epoch(1)}, {}));
-  mirror.apply_mirror_changes(primary.export_changes(), {});
-  primary.set_mirror_horizon(mirror.get_horizon());
-  const std::vector<StreamSeq> expected = primary.list_positions(Epoch(1));
+  EpochTimeline timeline(nullptr);
+  TimelineView view(nullptr);
+  ASSERT_TRUE(timeline.apply_update({.base = base, .previous_epoch = Epoch(1)}, {}));
+  view.apply_changes(timeline.export_changes(), {});
+  timeline.retain_positions_from(view.get_horizon());
+  const std::vector<StreamSeq> expected = timeline.list_positions(Epoch(1));
   std::atomic<int> read_count = 0;
   const std::jthread reader([&](const std::stop_token& stop_token) {
     for (; !stop_token.stop_requested(); ++read_count)
-      EXPECT_EQ(mirror.list_positions(Epoch(1)), expected);
+      EXPECT_EQ(view.list_positions(Epoch(1)), expected);
   });
   for (Epoch epoch(2); epoch < Epoch(500) || read_count < 5; ++epoch) {
     const EpochSummary summary{epoch, 1, {{std::to_string(epoch.value * 7 % 4000), epoch.value}}};
-    ASSERT_TRUE(primary.apply_update(
+    ASSERT_TRUE(timeline.apply_update(
         {.previous_epoch = epoch - 1, .epochs = {summary}, .saved_epoch = epoch, .horizon = epoch},
         {}));
   }
 }
 
-TEST(TimelineMirrorTest, MirrorFollowsARestore) {
+TEST(TimelineViewTest, ViewFollowsARestore) {
   const CatalogPtr catalog = std::make_shared<const Catalog>();
-  EpochTimeline primary(catalog), mirror(catalog);
+  EpochTimeline timeline(catalog);
+  TimelineView view(catalog);
   const auto append_epoch = [&](const EpochSummary& summary) {
-    ASSERT_TRUE(primary.apply_update({.base = EpochSummary(), .epochs = {summary}}, {}));
-    mirror.apply_mirror_changes(primary.export_changes(), {});
+    ASSERT_TRUE(timeline.apply_update({.base = EpochSummary(), .epochs = {summary}}, {}));
+    view.apply_changes(timeline.export_changes(), {});
   };
   // 0.1.0 stores no record.
   append_epoch({Epoch(1), 1, {{fmt::format("{}1", kRestoreStreamPrefix), 1}}});
-  EXPECT_EQ(find_first_readable_epoch(mirror), std::nullopt);
+  EXPECT_EQ(find_first_readable_epoch(view), std::nullopt);
   append_epoch({Epoch(2), 1, {{"a", 1}}});
-  EXPECT_EQ(find_first_readable_epoch(mirror), Epoch());
+  EXPECT_EQ(find_first_readable_epoch(view), Epoch());
   append_epoch({.epoch = Epoch(3), .metadata = {{std::string(kRestoreRecordKey), "record"}}});
-  EXPECT_EQ(find_first_readable_epoch(mirror), std::nullopt);
+  EXPECT_EQ(find_first_readable_epoch(view), std::nullopt);
   append_epoch({Epoch(4), 1, {{std::string(kRestoreCompletionStream), 1}}});
-  EXPECT_EQ(find_first_readable_epoch(mirror), Epoch(4));
+  EXPECT_EQ(find_first_readable_epoch(view), Epoch(4));
 }
 
 }  // namespace

@@ -6,15 +6,15 @@ namespace epochgraph {
 namespace {
 
 // These two are 0 if there was none, and absent while it is incomplete.
-std::optional<Epoch> find_restore_epoch(const EpochTimeline& timeline) {
-  if (!timeline.get_metadata().find_value(kRestoreRecordKey)) {
+std::optional<Epoch> find_restore_epoch(const TimelineView& timeline) {
+  if (!timeline.get_restore_record()) {
     if (is_restore_stream(timeline.get_only_stream())) return std::nullopt;
     return Epoch();
   }
   return timeline.find_epoch_with_position(kRestoreCompletionStream, 1);
 }
 
-std::optional<Epoch> find_load_epoch(const EpochTimeline& timeline) {
+std::optional<Epoch> find_load_epoch(const TimelineView& timeline) {
   const std::optional<format::StoredLoad>& load = timeline.get_newest_catalog()->load;
   if (!load) return Epoch();
   if (!load->is_committed() || load->commit_epoch > timeline.get_closed_epoch())
@@ -24,32 +24,30 @@ std::optional<Epoch> find_load_epoch(const EpochTimeline& timeline) {
 
 }  // namespace
 
-MetadataCondition make_restore_condition(const EpochTimeline& timeline) {
-  return {std::string(kRestoreRecordKey),
-          std::optional<std::string>(timeline.get_metadata().find_value(kRestoreRecordKey))};
+MetadataCondition make_restore_condition(const TimelineView& timeline) {
+  return {std::string(kRestoreRecordKey), timeline.get_restore_record()};
 }
 
-std::optional<RestoreRecord> find_restore_record(const EpochTimeline& timeline) {
-  const std::optional<std::string_view> bytes =
-      timeline.get_metadata().find_value(kRestoreRecordKey);
+std::optional<RestoreRecord> find_restore_record(const TimelineView& timeline) {
+  const std::optional<std::string>& bytes = timeline.get_restore_record();
   if (!bytes) return std::nullopt;
   return decode_restore_record(*bytes);
 }
 
-std::optional<Epoch> find_first_readable_epoch(const EpochTimeline& timeline) {
+std::optional<Epoch> find_first_readable_epoch(const TimelineView& timeline) {
   const std::optional<Epoch> restore_epoch = find_restore_epoch(timeline);
   const std::optional<Epoch> load_epoch = find_load_epoch(timeline);
   return restore_epoch && load_epoch ? std::max(restore_epoch, load_epoch) : std::nullopt;
 }
 
-Status check_no_restore_is_running(const EpochTimeline& timeline) {
+Status check_no_restore_is_running(const TimelineView& timeline) {
   if (find_restore_epoch(timeline)) return {};
   const std::optional<RestoreRecord> record = find_restore_record(timeline);
   return make_incomplete_restore_error(
       record ? *record : make_first_release_record(timeline.get_only_stream()));
 }
 
-Status check_restore_is_complete(const EpochTimeline& timeline) {
+Status check_restore_is_complete(const TimelineView& timeline) {
   RETURN_IF_ERROR(check_no_restore_is_running(timeline));
   if (find_load_epoch(timeline)) return {};
   const format::StoredLoad& load = *timeline.get_newest_catalog()->load;
@@ -63,7 +61,7 @@ Status check_restore_is_complete(const EpochTimeline& timeline) {
       {{kLoadingErrorField, static_cast<std::int64_t>(load.begin_epoch.value)}}};
 }
 
-Status check_restore_allows_query(const EpochTimeline& timeline, const QueryOptions& options) {
+Status check_restore_allows_query(const TimelineView& timeline, const QueryOptions& options) {
   const std::optional<Epoch> first_readable_epoch = find_first_readable_epoch(timeline);
   if (!first_readable_epoch) return check_restore_is_complete(timeline);
   const std::optional<Epoch> epoch = options.at_epoch ? options.at_epoch : options.min_epoch;
@@ -88,7 +86,7 @@ Status check_restore_allows_query(const EpochTimeline& timeline, const QueryOpti
                     cause, std::max(*first_readable_epoch, timeline.get_horizon()));
 }
 
-Status check_restore_allows_ingestion(const EpochTimeline& timeline, std::string_view stream) {
+Status check_restore_allows_ingestion(const TimelineView& timeline, std::string_view stream) {
   RETURN_IF_ERROR(check_stream_is_unreserved(stream));
   return check_restore_is_complete(timeline);
 }

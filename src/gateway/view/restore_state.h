@@ -7,7 +7,7 @@
 #include <string_view>
 
 #include "gateway/query/query_types.h"
-#include "gateway/view/epoch_timeline.h"
+#include "gateway/view/timeline_view.h"
 #include "rpc/metadata/restore_record.h"
 
 namespace epochgraph {
@@ -16,21 +16,21 @@ namespace epochgraph {
 inline constexpr const char* kLoadingErrorField = "loading_since_epoch";
 
 // Holds while the record stays as it is at the newest epoch of `timeline`.
-MetadataCondition make_restore_condition(const EpochTimeline& timeline);
-std::optional<RestoreRecord> find_restore_record(const EpochTimeline& timeline);
+MetadataCondition make_restore_condition(const TimelineView& timeline);
+std::optional<RestoreRecord> find_restore_record(const TimelineView& timeline);
 
 // No earlier epoch may be read. It is absent while a restore or a bulk load is incomplete.
-std::optional<Epoch> find_first_readable_epoch(const EpochTimeline& timeline);
+std::optional<Epoch> find_first_readable_epoch(const TimelineView& timeline);
 
 // Fails with kUnavailable while a restore is running or interrupted.
-Status check_no_restore_is_running(const EpochTimeline& timeline);
+Status check_no_restore_is_running(const TimelineView& timeline);
 // Also fails while a bulk load is.
-Status check_restore_is_complete(const EpochTimeline& timeline);
+Status check_restore_is_complete(const TimelineView& timeline);
 // Also fails with kSnapshotExpired if `options` require an epoch that a restore has lost.
-Status check_restore_allows_query(const EpochTimeline& timeline, const QueryOptions& options);
+Status check_restore_allows_query(const TimelineView& timeline, const QueryOptions& options);
 // Fails with kInvalidRequest if `stream` has the prefix that restores use.
 Status check_stream_is_unreserved(std::string_view stream);
 // For producers: check_stream_is_unreserved and check_restore_is_complete.
-Status check_restore_allows_ingestion(const EpochTimeline& timeline, std::string_view stream);
+Status check_restore_allows_ingestion(const TimelineView& timeline, std::string_view stream);
 
 }  // namespace epochgraph

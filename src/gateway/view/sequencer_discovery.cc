@@ -4,13 +4,13 @@
 
 namespace epochgraph {
 
-SequencerDiscovery::SequencerDiscovery(const ServerContext& context, ClusterView& view)
+SequencerDiscovery::SequencerDiscovery(const ServerContext& context, ClusterFollower& follower)
     : context_(context),
-      view_(view),
+      follower_(follower),
       next_request_time_(context.loop.get_time() + kDiscoveryInterval) {
   context.messenger.register_handler<DiscoveryRequest>(
       [this](ServerId sender, const DiscoveryRequest& request) {
-        const Catalog& catalog = *view_.get_timeline().get_newest_catalog();
+        const Catalog& catalog = *follower_.get_timeline().get_newest_catalog();
         if (catalog.version <= request.known_version) return;
         request.is_from_storage
             ? context_.messenger.send_message(sender, StorageDiscoveryReply{catalog})
@@ -18,17 +18,17 @@ SequencerDiscovery::SequencerDiscovery(const ServerContext& context, ClusterView
       });
   context.messenger.register_handler<GatewayDiscoveryReply>(
       [this](ServerId, const GatewayDiscoveryReply& reply) {
-        view_.probe_sequencers(reply.topology);
+        follower_.probe_sequencers(reply.topology);
       });
-  view.add_listener([this] { ask_next_gateway(); });
+  follower.get_view().add_listener([this] { ask_next_gateway(); });
 }
 
 void SequencerDiscovery::ask_next_gateway() {
   const MonotonicTime now = context_.loop.get_iteration_time();
   if (now < next_request_time_) return;
   next_request_time_ = now + kDiscoveryInterval;
-  if (view_.is_leader_responsive()) return;
-  const Catalog& catalog = *view_.get_timeline().get_newest_catalog();
+  if (follower_.get_view().is_leader_responsive()) return;
+  const Catalog& catalog = *follower_.get_timeline().get_newest_catalog();
   const std::vector<ServerDescriptor>& servers = catalog.topology.servers;
   for (std::size_t count = 0; count < servers.size(); ++count) {
     const ServerDescriptor& server = servers[++server_index_ % servers.size()];

@@ -2,19 +2,19 @@
 // Threads: the event loop's.
 #pragma once
 
-#include "gateway/view/cluster_view.h"
+#include "gateway/view/cluster_follower.h"
 
 namespace epochgraph {
 
 class SequencerDiscovery {
  public:
-  SequencerDiscovery(const ServerContext& context, ClusterView& view);
+  SequencerDiscovery(const ServerContext& context, ClusterFollower& follower);
 
  private:
   void ask_next_gateway();
 
   const ServerContext& context_;
-  ClusterView& view_;
+  ClusterFollower& follower_;
   MonotonicTime next_request_time_;
   std::size_t server_index_ = 0;
 };

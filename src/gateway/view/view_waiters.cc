@@ -38,7 +38,7 @@ void ViewWaiters::wait_until_saved(Epoch epoch, MonotonicTime deadline, StatusCa
 void ViewWaiters::wait_until_saved_or_stalled(Epoch epoch, MonotonicTime deadline,
                                               StatusCallback callback) {
   const auto is_done = [this, epoch] {
-    const EpochTimeline& timeline = view_.get_timeline();
+    const TimelineView& timeline = view_.get_timeline();
     return timeline.get_saved_epoch() >= epoch || timeline.is_closing_stalled(loop_.get_time());
   };
   add_waiter(save_or_stall_waiters_, epoch.value, "an epoch to close", deadline,

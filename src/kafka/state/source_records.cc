@@ -211,7 +211,7 @@ MetadataCondition make_lease_condition(const EpochTimeline& timeline, std::strin
 PartitionOffsets read_positions(const EpochTimeline& timeline, std::string_view name, Epoch epoch) {
   PartitionOffsets positions;
   const std::string prefix = fmt::format("{}/", name);
-  const EpochTimeline::StreamMap& streams = timeline.get_streams();
+  const StreamHistories& streams = timeline.get_streams();
   for (auto stream = streams.lower_bound(prefix);
        stream != streams.end() && stream->first.starts_with(prefix); ++stream) {
     const std::optional<SourceStream> parsed = parse_source_stream(stream->first);

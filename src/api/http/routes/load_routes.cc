@@ -105,7 +105,7 @@ RouteHandler bind_load_handler(LoadHandler handler, Gateway& gateway, bool is_re
     const Result<Duration> timeout = parse_timeout_parameter(request, kDefaultWriteTimeout);
     if (!timeout) return responder.send_error(timeout.get_error());
     LoadCall call{gateway.get_loads(),
-                  gateway.get_view().get_timeline(),
+                  gateway.get_timeline(),
                   is_restore,
                   std::make_unique<std::string>(std::move(request.body)),
                   *timeout,

@@ -4,7 +4,7 @@
 
 #include "api/http/routes/routes.h"
 #include "base/json_writer.h"
-#include "gateway/view/cluster_view.h"
+#include "gateway/view/epoch_timeline.h"
 #include "model/json_fields.h"
 #include "rpc/metadata/drained_votes.h"
 #include "rpc/server_descriptor.h"
@@ -118,7 +118,7 @@ void handle_get_nodes(Gateway& gateway, RouteCall& call, HttpResponder responder
   gateway.fetch_catalog(*timeout, [&gateway, responder = std::move(responder)](
                                       const Result<CatalogPtr>& catalog) mutable {
     if (!catalog) return responder.send_error(catalog.get_error());
-    responder.send_json(format_nodes(**catalog, gateway.get_view().get_timeline().get_metadata()));
+    responder.send_json(format_nodes(**catalog, gateway.get_timeline().get_metadata()));
   });
 }
 

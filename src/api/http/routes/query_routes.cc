@@ -98,13 +98,14 @@ bool encode_next_slice(LargeReply& reply, MonotonicTime now) {
 
 class QueryHandler {
  public:
-  QueryHandler(Gateway& gateway, QueryBufferUsage& usage) : gateway_(gateway), usage_(usage) {}
+  QueryHandler(QueryFrontend& frontend, QueryBufferUsage& usage)
+      : frontend_(frontend), usage_(usage) {}
 
   void handle_request(RouteCall& call, HttpResponder responder, bool is_batch) {
     // The refusal goes by the timeout of the connection's previous request.
     if (call.request.body.size() <= kMaxInlineParseBytes &&
         peek_timeout(call.request.body) == call.session->get_last_timeout() &&
-        gateway_.refuse_before_parsing(*call.session)) {
+        frontend_.refuse_before_parsing(*call.session)) {
       return responder.send_response(overload_response_);
     }
     if (!call.request.query.empty()) {
@@ -136,7 +137,7 @@ class QueryHandler {
     usage_.unparsed_bytes.add_amount(byte_count);
     responder.set_connection_paused(true);
     const auto large = std::make_shared<LargeRequest>(std::move(input));
-    gateway_.get_loop().run_on_worker(
+    frontend_.get_loop().run_on_worker(
         WorkerQueue::kCompute, [large, is_batch] { large->parse_body(is_batch); },
         [this, large, is_batch, byte_count, responder = std::move(responder)]() mutable {
           usage_.unparsed_bytes.add_amount(-byte_count);
@@ -148,8 +149,8 @@ class QueryHandler {
 
   void execute_request(QueryRequest& request, bool is_batch, HttpResponder& responder) {
     const ReplyFormat format{is_batch, request.options.include_positions};
-    gateway_.execute_queries(std::move(request), [this, format, responder = std::move(responder)](
-                                                     Result<QueryResponse> response) mutable {
+    frontend_.execute_queries(std::move(request), [this, format, responder = std::move(responder)](
+                                                      Result<QueryResponse> response) mutable {
       send_reply(response, format, responder);
     });
   }
@@ -180,15 +181,15 @@ class QueryHandler {
   }
 
   void continue_large_reply(std::unique_ptr<LargeReply> reply) {
-    if (encode_next_slice(*reply, gateway_.get_loop().get_time())) {
+    if (encode_next_slice(*reply, frontend_.get_loop().get_time())) {
       usage_.unencoded_bytes.add_amount(-reply->result_bytes);
       return;
     }
-    gateway_.get_loop().post_background_task(
+    frontend_.get_loop().post_background_task(
         [this, reply = std::move(reply)]() mutable { continue_large_reply(std::move(reply)); });
   }
 
-  Gateway& gateway_;
+  QueryFrontend& frontend_;
   QueryBufferUsage& usage_;
   const HttpResponse overload_response_ = make_error_response(
       make_error(ErrorCode::kThrottled,
@@ -199,8 +200,8 @@ class QueryHandler {
 
 }  // namespace
 
-void add_query_routes(Router& router, Gateway& gateway, QueryBufferUsage& usage) {
-  const auto handler = std::make_shared<QueryHandler>(gateway, usage);
+void add_query_routes(Router& router, QueryFrontend& frontend, QueryBufferUsage& usage) {
+  const auto handler = std::make_shared<QueryHandler>(frontend, usage);
   for (const bool is_batch : {false, true}) {
     router.add_route({"POST", is_batch ? "/v1/queries" : "/v1/query", AccessRole::kRead,
                       [handler, is_batch](RouteCall& call, HttpResponder responder) {

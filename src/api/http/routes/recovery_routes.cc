@@ -1,7 +1,7 @@
 // POST /v1/recovery/positions: the operator states the positions that a recovery could not prove.
 #include "api/http/routes/restore_routes.h"
 #include "api/http/routes/routes.h"
-#include "gateway/view/cluster_view.h"
+#include "gateway/view/epoch_timeline.h"
 #include "gateway/view/restore_state.h"
 #include "kafka/state/source_records.h"
 #include "model/json_fields.h"
@@ -88,7 +88,7 @@ void confirm_positions(Gateway& gateway, RouteCall& call, HttpResponder responde
                                       const Result<CatalogPtr>& catalog) mutable {
     if (!catalog) return reply(catalog.get_error());
     Result<Confirmation> confirmation =
-        catch_error([&] { return parse_confirmation(body, gateway.get_view().get_timeline()); });
+        catch_error([&] { return parse_confirmation(body, gateway.get_timeline()); });
     if (!confirmation) return reply(confirmation.get_error());
     gateway.submit_command(std::move(confirmation->positions), get_timeout(),
                            [&gateway, get_timeout, metadata = std::move(confirmation->metadata),

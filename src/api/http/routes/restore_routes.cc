@@ -39,7 +39,7 @@ void run_synchronized(RestoreHandler handler, Gateway& gateway, MonotonicTime de
       get_timeout(), [handler, &gateway, get_timeout, body = std::move(body),
                       responder = std::move(responder)](const Result<CatalogPtr>& catalog) mutable {
         if (!catalog) return responder.send_error(catalog.get_error());
-        RestoreCall call{gateway, gateway.get_view().get_timeline(), std::move(body), get_timeout(),
+        RestoreCall call{gateway, gateway.get_timeline(), std::move(body), get_timeout(),
                          std::move(responder)};
         if (const Status status = handler(call); !status) {
           call.responder.send_error(status.get_error());

@@ -39,7 +39,7 @@ struct QueryBufferUsage {
   SharedCounter unencoded_bytes;
 };
 
-void add_query_routes(Router& router, Gateway& gateway, QueryBufferUsage& usage);
+void add_query_routes(Router& router, QueryFrontend& frontend, QueryBufferUsage& usage);
 void add_running_query_routes(Router& router, Gateway& gateway);
 void add_stream_routes(Router& router, Gateway& gateway);
 void add_schema_routes(Router& router, Gateway& gateway);

@@ -42,11 +42,11 @@ void write_halt(JsonWriter& writer, const SourceState& source) {
 
 void write_source(JsonWriter& writer, const SourceContext& context, const SourceState& source,
                   bool is_admin) {
-  const ClusterView& view = context.gateway.get_view();
-  const SourceStatus status = compute_source_status(view, source, context.loop.get_time());
+  const Gateway& gateway = context.gateway;
+  const SourceStatus status = compute_source_status(gateway, source, context.loop.get_time());
   writer.begin_object().write_key("name").write_string(source.name);
   SourceDefinition definition = source.definition;
-  const bool needs_review = needs_mapping_review(view, definition);
+  const bool needs_review = needs_mapping_review(gateway, definition);
   if (needs_review) {
     if (Result<std::string> mapping = migrate_mapping(definition.mapping))
       definition.mapping = *std::move(mapping);
@@ -58,18 +58,18 @@ void write_source(JsonWriter& writer, const SourceContext& context, const Source
                                       : source.binding.identity;
   write_optional_text(writer.write_key("cluster_id"), identity.cluster_id);
   write_optional_text(writer.write_key("topic_id"), identity.topic_id);
-  writer.write_key("anchors").write_string(export_anchors(view.get_timeline(), source.name));
+  writer.write_key("anchors").write_string(export_anchors(gateway.get_timeline(), source.name));
   writer.write_key("state").write_string(status.state);
   write_optional_text(writer.write_key("error"),
                       source.lease.halt_cause.empty()
                           ? status.error
                           : describe_halt(source.name, source.lease.halt_cause, is_admin));
   write_halt(writer.write_key("halt"), source);
-  writer.write_key("node").write_string(view.get_server_name(source.lease.gateway));
+  writer.write_key("node").write_string(gateway.get_view().get_server_name(source.lease.gateway));
   writer.write_key("lag_ms");
   status.lag_ms ? writer.write_integer(*status.lag_ms) : writer.write_null();
   writer.write_key("lag_offsets").write_integer(status.lag_offsets);
-  const MetadataTable& metadata = view.get_timeline().get_metadata();
+  const MetadataTable& metadata = gateway.get_timeline().get_metadata();
   writer.write_key("quarantined_count")
       .write_integer(count_quarantined_messages(metadata, source.name));
   writer.write_key("anomalies").begin_array();

@@ -1,7 +1,7 @@
 // POST /v1/streams/{stream}/events, GET /v1/streams/{stream} and GET /v1/streams.
 #include "api/http/routes/routes.h"
 #include "base/json_writer.h"
-#include "gateway/view/cluster_view.h"
+#include "gateway/view/epoch_timeline.h"
 #include "gateway/view/restore_state.h"
 
 namespace epochgraph {
@@ -72,7 +72,7 @@ void handle_get_stream(Gateway& gateway, RouteCall& call, HttpResponder responde
       });
 }
 
-std::string format_stream_page(const EpochTimeline::StreamMap& streams, std::string_view after) {
+std::string format_stream_page(const StreamHistories& streams, std::string_view after) {
   constexpr std::size_t kMaxPageSize = 1000;
   std::string body;
   JsonWriter writer(body);
@@ -99,7 +99,7 @@ void handle_list_streams(Gateway& gateway, RouteCall& call, HttpResponder respon
       *timeout, [&gateway, after = std::string(parameters->get_text("after", "")),
                  responder = std::move(responder)](const Result<CatalogPtr>& catalog) mutable {
         if (!catalog) return responder.send_error(catalog.get_error());
-        const EpochTimeline& timeline = gateway.get_view().get_timeline();
+        const EpochTimeline& timeline = gateway.get_timeline();
         if (const Status status = check_restore_is_complete(timeline); !status)
           return responder.send_error(status.get_error());
         responder.send_json(format_stream_page(timeline.get_streams(), after));

@@ -1,0 +1,35 @@
+// Decides on arrival whether a query request is accepted, and counts those that are pending.
+// Threads: the event loop's.
+#pragma once
+
+#include "gateway/query/statement_runner.h"
+
+namespace epochgraph {
+
+std::size_t compute_input_bytes(const QueryRequest& input);
+
+class QueryAdmission {
+ public:
+  QueryAdmission(const GatewaySettings& settings, const StatementRunner& runner,
+                 const SharedQueryLoad& load);
+
+  // An accepted request is pending until release_request.
+  Status admit_request(const QueryRequest& input, std::size_t input_bytes, MonotonicTime now);
+  void release_request(std::size_t statement_count, std::size_t input_bytes);
+  // Whether the queue's delay alone rules out even a cheap request with this `timeout`.
+  bool is_queue_too_slow(Duration timeout, MonotonicTime now) const;
+  // Of this event loop.
+  std::int64_t get_pending_count() const { return pending_statement_count_.get_own_amount(); }
+
+ private:
+  Status check_request(const QueryRequest& input, std::size_t input_bytes, MonotonicTime now) const;
+  Status check_load(CostClass cost, Duration timeout, std::size_t input_bytes,
+                    MonotonicTime now) const;
+
+  const GatewaySettings& settings_;
+  const StatementRunner& runner_;
+  SharedCounter pending_statement_count_;
+  SharedCounter pending_bytes_;
+};
+
+}  // namespace epochgraph

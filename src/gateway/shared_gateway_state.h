@@ -1,0 +1,28 @@
+// All that a worker's QueryFrontend can reach of the Gateway, which owns this object.
+// Threads: front ends register before the main loop runs. Afterwards, see each field's type.
+#pragma once
+
+#include <absl/functional/any_invocable.h>
+
+#include <vector>
+
+#include "gateway/query/shared_query_load.h"
+#include "gateway/status/cluster_status.h"
+#include "gateway/view/view_publisher.h"
+
+namespace epochgraph {
+
+class QueryFrontend;
+
+struct SharedGatewayState {
+  ViewPublisher& publisher;
+  // Any thread may call it. The callback runs on the caller's loop, which is the first argument.
+  absl::AnyInvocable<void(EventLoop&, absl::AnyInvocable<void(BoltRoutes)>) const>
+      fetch_bolt_routes;
+  SharedQueryLoad query_load;
+  // The front ends whose StorageConnector has not finished.
+  SharedCounter connecting_count;
+  std::vector<QueryFrontend*> frontends;  // The main loop's is first.
+};
+
+}  // namespace epochgraph
