@@ -85,11 +85,10 @@ void EpochApplier::create_tasks() {
     new_catalog_ = std::make_shared<const Catalog>(*record.epoch.catalog);
     events_.handle_catalog(new_catalog_);
   }
-  const bool has_replicated_records = !record.find_slice(kReplicatedSliceId).empty();
   for (const ReplicaPtr& replica : replicas_) {
     if (record.is_load_commit_of(*replica)) events_.handle_load_commit(replica, record.epoch);
     if (replica->is_dropped() || !record.is_next_epoch_of(*replica)) continue;
-    tasks_.push_back({&replica, record.find_slice(replica->get_id()), has_replicated_records});
+    tasks_.push_back({&replica, {record, queue_.front().wal_position, new_catalog_, *replica}});
   }
 }
 
@@ -97,8 +96,8 @@ std::size_t EpochApplier::compute_helper_count() const {
   std::size_t total_bytes = 0;
   std::size_t max_bytes = 0;
   for (const ReplicaTask& task : tasks_) {
-    total_bytes += task.records.size();
-    max_bytes = std::max(max_bytes, task.records.size());
+    total_bytes += task.application.get_record_bytes();
+    max_bytes = std::max(max_bytes, task.application.get_record_bytes());
   }
   // Queued epochs show that one thread does not keep up.
   const std::size_t bytes_per_helper =
@@ -116,8 +115,9 @@ void EpochApplier::run_tasks(WorkBudget& budget) {
         std::max(budget, replica_set_.get_shared().has_reading_workers() ? kLongRoundBudget
                                                                          : kParallelRoundBudget);
     // The longest task determines the epoch's latency, so it starts first.
-    std::ranges::stable_sort(tasks_, std::greater(),
-                             [](const ReplicaTask& task) { return task.records.size(); });
+    std::ranges::stable_sort(tasks_, std::greater(), [](const ReplicaTask& task) {
+      return task.application.get_record_bytes();
+    });
   }
   const WorkBudget initial_budget = budget;
   const std::size_t started_count =
@@ -129,7 +129,7 @@ void EpochApplier::run_tasks(WorkBudget& budget) {
     replica_set_.maintain_replica(*task.replica);
   }
   std::erase_if(tasks_, [&](const ReplicaTask& task) {
-    if (task.state != ReplicaTask::State::kDone) return false;
+    if (!task.application.is_done()) return false;
     ++context_.metrics.applied_epoch_count;
     if (queue_.front().record.epoch.is_digest_epoch) events_.handle_digest_epoch(**task.replica);
     return true;
@@ -146,42 +146,17 @@ bool EpochApplier::try_charge_step(const Partition& partition) {
 }
 
 bool EpochApplier::run_task_step(ReplicaTask& task) {
-  const PendingEpoch& pending = queue_.front();
-  const DeliveredEpoch& epoch = pending.record.epoch;
   Replica& replica = **task.replica;
-  Partition& partition = replica.get_partition();
-  // An epoch without events always proceeds: it advances the horizon, which frees memory.
-  const bool lacks_fragment = task.state == ReplicaTask::State::kWaiting && new_catalog_ &&
-                              replica.lacks_fragment(*new_catalog_);
-  const bool allocates_memory =
-      lacks_fragment ||
-      (task.state == ReplicaTask::State::kApplying &&
-       (partition.has_replicated_work() ? task.has_replicated_records : !task.records.empty()));
-  if (allocates_memory && !try_charge_step(partition)) return false;
-  if (partition.has_replicated_work()) {
-    partition.apply_replicated_step(kStepBudget);
-    return true;
-  }
-  const std::unique_lock lock(partition.get_latch(), std::try_to_lock);
-  if (!lock) return false;
-  if (task.state == ReplicaTask::State::kWaiting) {
-    if (lacks_fragment) {
-      MaintenanceLimits limits =
-          context_.memory_guard.get_maintenance_limits(replica_set_.get_replicas().size());
-      limits.requires_fragments = true;
-      partition.run_maintenance_step(kStepBudget, limits);
-      return true;
-    }
-    partition.begin_epoch(epoch.position.epoch, epoch.timestamp, new_catalog_, task.records,
-                          pending.record.find_slice(kReplicatedSliceId));
-    task.state = ReplicaTask::State::kApplying;
-    return true;
-  }
-  if (!partition.apply_step(kStepBudget)) return true;
-  replica.record_applied_epoch({epoch.position, pending.wal_position},
-                               !task.records.empty() || new_catalog_ != nullptr);
+  EpochApplication& application = task.application;
+  const EpochApplication::Step step = application.get_next_step();
+  if (application.allocates_memory(step) && !try_charge_step(replica.get_partition())) return false;
+  std::unique_lock lock(replica.get_partition().get_latch(), std::defer_lock);
+  if (EpochApplication::needs_latch(step) && !lock.try_lock()) return false;
+  application.run_step(step, kStepBudget, [this] {
+    return context_.memory_guard.get_maintenance_limits(replica_set_.get_replicas().size());
+  });
+  if (!application.is_done()) return true;
   replica_set_.advance_horizon(replica);
-  task.state = ReplicaTask::State::kDone;
   return false;
 }
 

@@ -2,15 +2,14 @@
 // A large epoch is applied to several replicas in parallel.
 // A step that does not fit in memory waits, while the replica serves its earlier epochs.
 // Threads: the event loop's.
-// Invariants: a replica is in at most one applier. It applies the cutover of a split node only once
-// it has built its fragment, so it can answer every read of every epoch that it retains.
+// Invariant: a replica is in at most one applier.
 #pragma once
 
 #include <atomic>
 #include <deque>
 #include <vector>
 
-#include "storage/log/logged_epoch.h"
+#include "storage/log/epoch_application.h"
 #include "storage/replica_set.h"
 #include "storage/scheduling.h"
 #include "storage/storage_events.h"
@@ -39,11 +38,8 @@ class EpochApplier {
  private:
   // The application of the first queued epoch to one replica.
   struct ReplicaTask {
-    enum class State : std::uint8_t { kWaiting, kApplying, kDone };
     const ReplicaPtr* replica = nullptr;  // In replicas_.
-    std::string_view records;
-    bool has_replicated_records = false;
-    State state = State::kWaiting;
+    EpochApplication application;
   };
 
   WorkBudget compute_slice_budget() const;

@@ -13,30 +13,17 @@ ReplayBatch::StepResult ReplayBatch::run_step(Replica& replica, Cursor& cursor,
     ++cursor.entry_index;
   if (is_done(cursor)) return StepResult::kDone;
   const auto& [pending, new_catalog] = entries[cursor.entry_index];
-  const DeliveredEpoch& epoch = pending.record.epoch;
-  Partition& partition = replica.get_partition();
-  if (!cursor.has_begun_epoch) {
-    if (new_catalog && replica.lacks_fragment(*new_catalog)) {
-      if (!guard.try_charge_apply_step(partition, kStepBudget)) return StepResult::kOutOfMemory;
-      MaintenanceLimits limits = guard.get_maintenance_limits(replica_count);
-      limits.requires_fragments = true;
-      partition.run_maintenance_step(kStepBudget, limits);
-      return StepResult::kProgressed;
-    }
-    partition.begin_epoch(epoch.position.epoch, epoch.timestamp, new_catalog,
-                          pending.record.find_slice(replica.get_id()),
-                          pending.record.find_slice(kReplicatedSliceId));
-    cursor.has_begun_epoch = true;
-    return StepResult::kProgressed;
-  }
-  if (has_records(epoch) && !guard.try_charge_apply_step(partition, kStepBudget))
+  if (!cursor.application)
+    cursor.application.emplace(pending.record, pending.wal_position, new_catalog, replica);
+  EpochApplication& application = *cursor.application;
+  const EpochApplication::Step step = application.get_next_step();
+  if (application.allocates_memory(step) &&
+      !guard.try_charge_apply_step(replica.get_partition(), kStepBudget)) {
     return StepResult::kOutOfMemory;
-  if (partition.has_replicated_work()) {
-    partition.apply_replicated_step(kStepBudget);
-    return StepResult::kProgressed;
   }
-  if (!partition.apply_step(kStepBudget)) return StepResult::kProgressed;
-  replica.record_applied_epoch({epoch.position, pending.wal_position}, false);
+  application.run_step(step, kStepBudget,
+                       [&] { return guard.get_maintenance_limits(replica_count); });
+  if (!application.is_done()) return StepResult::kProgressed;
   replica.record_wal_sync(pending.wal_position);
   cursor = {cursor.entry_index + 1};
   return StepResult::kAppliedEpoch;

@@ -2,9 +2,10 @@
 // Threads: any number of threads may replay one batch, each to its own replica.
 #pragma once
 
+#include <optional>
 #include <vector>
 
-#include "storage/log/logged_epoch.h"
+#include "storage/log/epoch_application.h"
 #include "storage/memory_guard.h"
 
 namespace epochgraph::storage {
@@ -17,7 +18,7 @@ struct ReplayBatch {
   // The progress of one replica.
   struct Cursor {
     std::size_t entry_index = 0;
-    bool has_begun_epoch = false;
+    std::optional<EpochApplication> application;  // Of that entry.
   };
   enum class StepResult : std::uint8_t { kProgressed, kAppliedEpoch, kOutOfMemory, kDone };
 

@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include "storage/log/epoch_application.h"
 #include "storage/recovery/checkpoint_file.h"
 
 namespace epochgraph {
@@ -35,14 +36,8 @@ void apply_logged_epoch(const LoggedEpoch& record, Replica& replica) {
       epoch.catalog ? std::make_shared<const Catalog>(*epoch.catalog) : nullptr;
   // An export needs no indexes.
   const MaintenanceLimits limits{.spare_bytes = 0};
-  while (catalog && replica.lacks_fragment(*catalog)) {
-    partition.run_maintenance_step(kStepBudget, {.spare_bytes = 0, .requires_fragments = true});
-  }
-  partition.begin_epoch(epoch.position.epoch, epoch.timestamp, catalog,
-                        record.find_slice(replica.get_id()), record.find_slice(kReplicatedSliceId));
-  while (!partition.apply_step(kStepBudget)) {
-  }
-  replica.record_applied_epoch({epoch.position}, false);
+  for (storage::EpochApplication application(record, {}, catalog, replica); !application.is_done();)
+    application.run_step(application.get_next_step(), kStepBudget, [&] { return limits; });
   replica.record_wal_sync({});
   replica.advance_horizon(epoch.position.epoch);
   partition.release_expired_versions();
