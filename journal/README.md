@@ -101,6 +101,7 @@ figures are those of the commits that they describe; [docs/](../docs) has the cu
 - [The console: one request's result under another's text, and one id read as another](design/console-attribution.md)
 - [CSV: rules in place of guesses about quotes, headers and columns](design/csv-rules.md)
 - [Distinct neighbours of a hub](design/distinct-neighbors.md)
+- [Sliding windows for distinct counts](design/sliding-distinct-counts.md)
 - [An edge's id comes from its row](design/edge-ids-from-rows.md)
 - [The empty string is no new id](design/empty-ids.md)
 - [From acceptance to a readable epoch](design/epoch-latency.md)

@@ -82,6 +82,7 @@ void Partition::advance_horizon(Epoch epoch) {
   Store& store = components_->store;
   while (store.epochs.size() > 1 && store.epochs.front().epoch < epoch) store.epochs.pop_front();
   store.log.advance_start(store.epochs.front().end);
+  store.sliding_windows.free_unused_windows(store);
 }
 
 bool Partition::has_maintenance_work(const MaintenanceLimits& limits) const {
@@ -111,6 +112,7 @@ void Partition::request_immediate_sweep() { components_->sweeper.request_immedia
 
 void Partition::discard_indexes() {
   Store& store = components_->store;
+  store.sliding_windows.clear();
   if (std::ranges::all_of(store.indexes,
                           [](const auto& entry) { return entry.second.estimate_bytes() == 0; })) {
     return;
@@ -187,6 +189,7 @@ PartitionStatistics Partition::get_statistics() const {
                        store.edge_undo_index.estimate_bytes() +
                        store.retired_texts.size() * sizeof(RetiredText),
   };
+  statistics.sliding_window_bytes = store.sliding_windows.count_bytes();
   for (const auto& [target, index] : store.indexes)
     statistics.index_bytes += index.estimate_bytes();
   return statistics;

@@ -39,6 +39,7 @@ struct PartitionStatistics {
   std::uint64_t graph_used_bytes = 0;
   std::uint64_t version_bytes = 0;
   std::uint64_t index_bytes = 0;
+  std::uint64_t sliding_window_bytes = 0;
 };
 
 // An unsplit node that this partition owns, and its edge updates since the previous

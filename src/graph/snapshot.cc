@@ -4,9 +4,7 @@
 #include <vector>
 
 #include "graph/adjacency/edge_scanner.h"
-#include "graph/adjacency/window_neighbors.h"
 #include "graph/apply/prefetcher.h"
-#include "graph/neighbor_count.h"
 #include "graph/nodes/node_prefilter.h"
 #include "graph/store.h"
 
@@ -256,50 +254,6 @@ void Snapshot::scan_edges(const EdgeScan& scan, ScanCursor& cursor, WorkBudget& 
   cursor = {is_done ? ScanCursor::State::kDone : ScanCursor::State::kInTable,
             std::bit_cast<CursorWords>(position),
             store_->get_edge_order(scan.list.edge_type, *state_)};
-}
-
-void Snapshot::advance_neighbor_count(const EdgeScan& scan, std::size_t max_edge_count,
-                                      NeighborCount& count, WorkBudget& budget) const {
-  using enum NeighborCount::Phase;
-  constexpr WorkBudget kMaxStepBudget = 1000;
-  charge_work(budget, kNodeCost);
-  const NodeRecord* record = find_edge_record(scan);
-  const AdjacencyList* list = record != nullptr ? record->find_list(scan.list) : nullptr;
-  EdgeScan ascending{scan.node, scan.list, scan.neighbor, scan.edge_id, scan.filters};
-  ascending.time_offset_ms = scan.time_offset_ms;
-  if (list == nullptr) count.phase = kCounting;
-  if (count.phase == kStart) {
-    count.result = count_window_neighbors(*store_, *state_, *record, ascending, list->tree, budget);
-    count.phase = count.result ? kDone : kScanning;
-  }
-  while (count.phase == kScanning) {
-    EdgeScanner scanner(*store_, *state_, *record, ascending);
-    scanner.set_neighbor_counter(count.counter);
-    const WorkBudget initial_budget = std::clamp<WorkBudget>(budget, 1, kMaxStepBudget);
-    WorkBudget step_budget = initial_budget;
-    const auto add_edge = [&](const EdgeView& edge) {
-      count.counter.add_row(edge.get_row().get_key());
-      return true;
-    };
-    if (scanner.scan_tree(list->tree, count.position, step_budget, add_edge))
-      count.phase = kCounting;
-    budget -= initial_budget - step_budget;
-    if (count.counter.get_row_count() > max_edge_count) count.phase = kDone;
-    if (budget <= 0) return;
-  }
-  if (count.phase != kCounting) return;
-  count.result = count.counter.count_distinct(budget);
-  if (count.result) count.phase = kDone;
-}
-
-std::optional<std::uint64_t> Snapshot::count_neighbors(const EdgeScan& scan,
-                                                       std::size_t max_edge_count,
-                                                       WorkBudget& budget) const {
-  NeighborCount count;
-  WorkBudget remaining_work = kUnlimitedWork;
-  advance_neighbor_count(scan, max_edge_count, count, remaining_work);
-  budget -= kUnlimitedWork - remaining_work;
-  return count.result;
 }
 
 std::uint64_t Snapshot::estimate_degree(const NodeKey& key, const AdjacencyKey& list) const {

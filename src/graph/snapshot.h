@@ -24,7 +24,8 @@ class NodeRecord;
 struct Store;
 }  // namespace graph_internal
 
-struct NeighborCount;
+struct DistinctCount;
+struct DistinctOptions;
 class Snapshot;
 struct Suppression;
 struct SuppressionTime;
@@ -142,13 +143,13 @@ class Snapshot {
   void scan_edges(const EdgeScan& scan, ScanCursor& cursor, WorkBudget& budget,
                   EdgeVisitor visitor) const;
 
-  // Counts the distinct neighbors of the edges that scan_edges would visit, until count.is_done()
-  // or `budget` is not positive. It fails if it would have to read more than `max_edge_count`
-  // edges. The fragments of a split node have disjoint neighbors. Ignores scan.batch.
-  void advance_neighbor_count(const EdgeScan& scan, std::size_t max_edge_count,
-                              NeighborCount& count, WorkBudget& budget) const;
-  // All steps of advance_neighbor_count, so it may overdraw `budget`.
-  std::optional<std::uint64_t> count_neighbors(const EdgeScan& scan, std::size_t max_edge_count,
+  // Counts the distinct neighbors or values of the edges that scan_edges would visit, until
+  // count.is_done() or `budget` is not positive. The fragments of a split node have disjoint
+  // neighbors. Ignores scan.batch.
+  void advance_distinct_count(const EdgeScan& scan, const DistinctOptions& options,
+                              DistinctCount& count, WorkBudget& budget) const;
+  // All steps of advance_distinct_count, so it may overdraw `budget`.
+  std::optional<std::uint64_t> count_neighbors(const EdgeScan& scan, std::size_t max_key_count,
                                                WorkBudget& budget) const;
 
   // A constant-time estimate, from the latest state and including entries that await their purge.

@@ -29,6 +29,7 @@ Store::Store(PartitionId partition_id, const EpochState& first_epoch)
 
 void Store::adopt_catalog(CatalogPtr next) {
   const CatalogPtr previous = std::exchange(catalog, std::move(next));
+  if (previous) sliding_windows.adopt_catalog(*this, *previous);
   const Schema& schema = catalog->schema;
   layouts = {schema.edge_types.begin(), schema.edge_types.end()};
   for (std::size_t type = 0; type < layouts.size(); ++type) {

@@ -20,6 +20,7 @@
 #include "graph/adjacency/edge_row.h"
 #include "graph/adjacency/list_index.h"
 #include "graph/apply/record_digest.h"
+#include "graph/distinct/sliding_window_cache.h"
 #include "graph/hubs/hub_table.h"
 #include "graph/maintenance/edge_order_history.h"
 #include "graph/memory/arena.h"
@@ -167,6 +168,7 @@ struct Store {
   UndoPosition first_index_retirement = kNever;              // A lower bound over all indexes.
   HubTable hubs;
   ReplicatedView replicated;
+  SlidingWindowCache sliding_windows;
   TombstoneSet tombstones;
   ListIndexSet list_indexes;
   std::uint64_t row_count = 0;

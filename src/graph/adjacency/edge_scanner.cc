@@ -132,6 +132,18 @@ std::optional<CellFilter> EdgeScanner::find_sole_time_filter() const {
   return combine_filters(filters_, layout_.time_column);
 }
 
+CellFilter EdgeScanner::get_time_filter() const {
+  return layout_.time_column != 0 ? combine_filters(filters_, layout_.time_column)
+                                  : combine_filters({}, 0);
+}
+
+void EdgeScanner::replace_time_filter(const CellFilter& filter) {
+  if (layout_.time_column == 0) return;
+  filters_.erase(std::ranges::remove(filters_, layout_.time_column, &CellFilter::column).begin(),
+                 filters_.end());
+  filters_.insert(filters_.begin(), filter);
+}
+
 bool EdgeScanner::scan_tree(EdgeTree tree, EdgeKey& position, WorkBudget& budget,
                             EdgeVisitor visitor) {
   const ListIndex* index = ListIndex::find_index(tree);
@@ -306,7 +318,7 @@ bool EdgeScanner::scan_block(const EdgeBlock& block, const EdgeKey& end_key, Edg
       block.prefetch_text(filter.get_column(), selection);
     charge_work(budget, 2 * static_cast<WorkBudget>(selection.count));
   }
-  if (is_unchanged && (scan_.batch != nullptr || neighbor_counter_ != nullptr)) {
+  if (is_unchanged && (scan_.batch != nullptr || key_collector_ != nullptr)) {
     append_to_batch(block, selection, budget);
     return true;
   }
@@ -382,6 +394,13 @@ inline bool EdgeScanner::is_row_accepted(const EdgeRowView& row, WorkBudget& bud
   return !is_split_ || has_split_row(store_, *state_.catalog, scan_, row);
 }
 
+bool EdgeScanner::matches_row(const EdgeRowView& row, WorkBudget& budget) const {
+  const auto accepts_row = [&](const CellFilter& filter) {
+    return filter.accepts_cell(row.get_cell(filter.column));
+  };
+  return std::ranges::all_of(filters_, accepts_row) && is_row_accepted(row, budget);
+}
+
 void EdgeScanner::append_to_batch(const EdgeBlock& block, RowSelection& selection,
                                   WorkBudget& budget) const {
   if (is_split_ || !text_filters_.empty()) {
@@ -392,10 +411,7 @@ void EdgeScanner::append_to_batch(const EdgeBlock& block, RowSelection& selectio
       return is_row_accepted(row, budget);
     });
   }
-  if (neighbor_counter_ != nullptr) {
-    charge_work(budget, static_cast<WorkBudget>(selection.count));
-    return neighbor_counter_->add_rows(block, selection);
-  }
+  if (key_collector_ != nullptr) return key_collector_->add_rows(block, selection, budget);
   scan_.batch->edge_count += selection.count;
   for (EdgeBatch::Column& column : scan_.batch->columns) {
     charge_work(budget, static_cast<WorkBudget>(selection.count) / 2);

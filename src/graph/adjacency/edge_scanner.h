@@ -7,7 +7,7 @@
 #include <absl/container/inlined_vector.h>
 
 #include "graph/adjacency/edge_branch.h"
-#include "graph/adjacency/neighbor_counter.h"
+#include "graph/distinct/key_collector.h"
 #include "graph/memory/text_filter.h"
 #include "graph/snapshot.h"
 #include "graph/store.h"
@@ -52,8 +52,14 @@ class EdgeScanner {
   bool scan_tree(EdgeTree tree, EdgeKey& position, WorkBudget& budget, EdgeVisitor visitor);
   // The filter of the time column, or nullopt if the scan tests anything else.
   std::optional<CellFilter> find_sole_time_filter() const;
-  // Makes the scan add the rows of whole blocks to `counter`, instead of visiting them.
-  void set_neighbor_counter(NeighborCounter& counter) { neighbor_counter_ = &counter; }
+  // The conjunction of the filters of the time column, expiry included.
+  CellFilter get_time_filter() const;
+  // Replaces all of those. Requires that none had an empty range.
+  void replace_time_filter(const CellFilter& filter);
+  // True if `row` passes the filters and is placed in this partition, whatever its epoch.
+  bool matches_row(const EdgeRowView& row, WorkBudget& budget) const;
+  // Makes the scan add the rows of whole blocks to `collector`, instead of visiting them.
+  void set_key_collector(KeyCollector& collector) { key_collector_ = &collector; }
   // Visits the rows of `block`, whose keys end at `end_key`, from `position`. If the visitor or the
   // budget stops the scan, it returns false and advances `position`.
   bool scan_block(const EdgeBlock& block, const EdgeKey& end_key, EdgeKey& position,
@@ -114,7 +120,7 @@ class EdgeScanner {
   const bool has_tombstones_;
   bool may_match_timed_keys_ = false;
   std::optional<std::int64_t> exact_id_;  // Only with `may_match_timed_keys_`.
-  NeighborCounter* neighbor_counter_ = nullptr;
+  KeyCollector* key_collector_ = nullptr;
   EdgeKey begin_ = kMinEdgeKey;
   EdgeKey end_ = kMaxEdgeKey;
   absl::InlinedVector<CellFilter, 6> filters_;

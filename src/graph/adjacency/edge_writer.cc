@@ -100,6 +100,9 @@ void EdgeWriter::write_row(AdjacencyList& list, RowLookup& lookup, std::span<Cel
     row[kInsertEpochColumn] = get_row_cell(lookup.row, kInsertEpochColumn);
     if (!is_new_id) undo = append_undo(undo, lookup.list_id, key, lookup.row, lookup.death);
   }
+  store_.sliding_windows.record_write(store_, lookup.node, lookup.list_id,
+                                      lookup.death == kNever ? RowSpan(lookup.row) : RowSpan(),
+                                      row);
   store_.tombstones.record_write(lookup.list_id, key, store_.log.get_end());
   if (!store_.tombstones.ranges.is_empty())
     store_.tombstones.ranges.record_write(lookup.list_id, key, row, store_.log.get_end());
@@ -130,8 +133,9 @@ void EdgeWriter::move_row(AdjacencyList& list, RowLookup& lookup, std::span<Cell
   if (!lookup.row.empty()) {
     EdgeBlock& block = *lookup.editor.get_block();
     block.undo = append_undo(block.undo, lookup.list_id, lookup.key, lookup.row, lookup.death);
-    release_replaced_texts(lookup, row, block.undo);
     const auto index = static_cast<std::uint8_t>(lookup.index);
+    store_.sliding_windows.record_removals(store_, lookup.node, lookup.list_id, block, {&index, 1});
+    release_replaced_texts(lookup, row, block.undo);
     detach_rows(lookup.node, list, lookup.editor, {&index, 1});
   }
   RowLookup target(store_, lookup.node, list, get_row_key(row, lookup.layout.time_column));
@@ -230,6 +234,7 @@ void EdgeWriter::erase_rows(const NodeRecord& node, AdjacencyList& list, EdgeTre
                             std::span<const std::uint8_t> indexes) {
   EdgeBlock* block = editor.get_block();
   const RowLayout& layout = store_.layouts[list.get_key().edge_type.value];
+  store_.sliding_windows.record_removals(store_, node, {node, list.get_key()}, *block, indexes);
   for (const std::size_t column : layout.text_columns) {
     for (const std::uint8_t index : indexes)
       release_text(layout, column, block->get_cell(index, column), block->undo);

@@ -9,7 +9,7 @@
 #include "base/codec.h"
 #include "graph/adjacency/list_index.h"
 #include "graph/checkpoint/checkpoint_format.h"
-#include "graph/neighbor_count.h"
+#include "graph/distinct/distinct_count.h"
 #include "graph/test_support.h"
 #include "model/slicer.h"
 
@@ -166,8 +166,11 @@ class TimeOrderTest : public testing::Test {
     for (const auto& replica : replicas_) {
       const Snapshot snapshot = *replica->get_snapshot(epoch);
       WorkBudget budget = kLargeBudget;
-      EXPECT_EQ(snapshot.count_neighbors(scan, matching_edges.size(), budget), neighbors.size());
-      is_from_index &= snapshot.count_neighbors(scan, 0, budget).has_value();
+      DistinctCount count;
+      snapshot.advance_distinct_count(scan, {.max_key_count = matching_edges.size()}, count,
+                                      budget);
+      EXPECT_EQ(count.result, neighbors.size());
+      is_from_index &= count.source == DistinctCount::Source::kRepeatIndex;
     }
     return is_from_index;
   }
@@ -344,10 +347,10 @@ TEST_F(TimeOrderTest, CountsTheNeighborsOfAPastWindowInShortStepsBetweenEpochs) 
   create_replicas(0);
   const Epoch epoch = create_hub(20'000);
   const Filters filters{make_window(kStartTime, kStartTime + 15'000)};
-  NeighborCount count;
+  DistinctCount count;
   for (std::int64_t number = 0; !count.is_done(); ++number) {
     WorkBudget budget = 500;
-    replicas_[0]->get_snapshot(epoch)->advance_neighbor_count(make_scan(filters), SIZE_MAX, count,
+    replicas_[0]->get_snapshot(epoch)->advance_distinct_count(make_scan(filters), {}, count,
                                                               budget);
     EXPECT_GT(budget, -1000);
     write_edge(Operation::kDeleteEdge, {make_random_id(number * 7), number * 7});

@@ -44,7 +44,10 @@ class WindowNeighborCount {
 
   WorkBudget get_work() const { return kMaxWork - budget_; }
 
-  std::optional<std::uint64_t> count_neighbors(const CellRange& window) {
+  std::optional<std::uint64_t> count_neighbors(const CellRange& window,
+                                               std::span<const EdgeKey> excluded_rows) {
+    for (const EdgeKey& row : excluded_rows)
+      add_exception(row.get_neighbor(scan_.list.neighbor_label));
     if (!add_newer_neighbors(window.max) || !add_untimed_neighbors() || !add_deleted_neighbors())
       return std::nullopt;
     const auto count_time = [&](std::int64_t time) { return time >= window.min ? 1 : 0; };
@@ -60,7 +63,8 @@ class WindowNeighborCount {
       const std::optional<std::int64_t> newest_time = index_.find_newest_time(tree_, neighbor);
       EdgeScan lookup = scan_;
       lookup.neighbor = neighbor;
-      const auto count_match = [&](const EdgeView&) {
+      const auto count_match = [&](const EdgeView& edge) {
+        if (std::ranges::count(excluded_rows, edge.get_row().get_key()) > 0) return true;
         ++count;
         return false;
       };
@@ -136,7 +140,9 @@ class WindowNeighborCount {
 
 std::optional<std::uint64_t> count_window_neighbors(const Store& store, const EpochState& state,
                                                     const NodeRecord& record, const EdgeScan& scan,
-                                                    EdgeTree tree, WorkBudget& budget) {
+                                                    EdgeTree tree,
+                                                    std::span<const EdgeKey> excluded_rows,
+                                                    WorkBudget& budget) {
   const ListTotals* totals = find_placed_totals(state, scan.list, tree);
   if (totals == nullptr || !totals->repeats || !totals->repeats->covers_epoch(state.end))
     return std::nullopt;
@@ -150,7 +156,7 @@ std::optional<std::uint64_t> count_window_neighbors(const Store& store, const Ep
     return std::nullopt;
   }
   WindowNeighborCount count(store, state, record, scan, tree);
-  const std::optional<std::uint64_t> result = count.count_neighbors(window);
+  const std::optional<std::uint64_t> result = count.count_neighbors(window, excluded_rows);
   budget -= count.get_work();
   return result;
 }

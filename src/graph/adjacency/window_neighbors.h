@@ -12,6 +12,8 @@ namespace epochgraph::graph_internal {
 // for example, if `scan` tests another property, or if many edges are newer than its window.
 std::optional<std::uint64_t> count_window_neighbors(const Store& store, const EpochState& state,
                                                     const NodeRecord& record, const EdgeScan& scan,
-                                                    EdgeTree tree, WorkBudget& budget);
+                                                    EdgeTree tree,
+                                                    std::span<const EdgeKey> excluded_rows,
+                                                    WorkBudget& budget);
 
 }  // namespace epochgraph::graph_internal

@@ -12,6 +12,8 @@
 
 namespace epochgraph {
 
+struct EdgeExclusion;
+
 // Returns nullptr if the operator does not expect `label`.
 const LoadNodeOperator::LabelAccess* find_label_access(const LoadNodeOperator& load, LabelId label);
 
@@ -59,6 +61,8 @@ class GraphReader {
 
  private:
   static constexpr WorkBudget kSeekCost = 20;
+  // A scan of edges never has this state.
+  static constexpr auto kInDistinctCount = ScanCursor::State::kInIndex;
 
   struct ExcludedEdge {
     NodeKey neighbor;
@@ -83,10 +87,15 @@ class GraphReader {
   // These are in graph_reader_batches.cc, for ExpandOperator::counts_edges.
   bool count_list(const ExpandOperator& expand, const AdjacencyAccess& list, EdgeScan& scan,
                   const Snapshot& snapshot, ScanCursor& cursor, RowVisitor visitor);
-  NeighborCount advance_neighbor_count(const AdjacencyAccess& list, const EdgeScan& scan,
-                                       const Snapshot& snapshot, bool is_resumed,
-                                       WorkBudget& budget);
   bool try_count_with_exclusions(const EdgeScan& scan, const Snapshot& snapshot);
+  // These are in graph_reader_distinct.cc, for AdjacencyAccess::counts_neighbors. Without a result,
+  // the count is suspended if `cursor` is kInDistinctCount, and otherwise the edges must become
+  // rows.
+  std::optional<std::uint64_t> count_distinct(const AdjacencyAccess& list, const EdgeScan& scan,
+                                              const Snapshot& snapshot, ScanCursor& cursor,
+                                              WorkBudget& budget);
+  // Nullopt if is_rejected tests more than that.
+  std::optional<std::vector<EdgeExclusion>> list_exclusions(const EdgeScan& scan) const;
   Narrowing add_string_set(const FieldAccess& field, BinaryOperator comparison,
                            std::size_t range_index);
   bool prepare_filters(const ExpandOperator& expand, const AdjacencyAccess& list);

@@ -2,7 +2,6 @@
 // the stage aggregates go to the sink beside it, in ExecutionContext::edge_batch.
 #include <algorithm>
 
-#include "graph/neighbor_count.h"
 #include "query/subrequest/graph_reader.h"
 
 namespace epochgraph {
@@ -10,10 +9,6 @@ namespace {
 
 using Kind = FieldAccess::Kind;
 
-// Bounds the memory of a NeighborCount, which no limit covers. More edges become rows instead.
-constexpr std::size_t kMaxDistinctEdges = 1 << 19;
-// A count that cannot be suspended ends after this work, and its edges become rows instead.
-constexpr WorkBudget kMaxDistinctScanWork = 400'000;
 // From this degree, it is cheaper to subtract the row's matched edges than to test every edge.
 constexpr std::uint64_t kMinSubtractionDegree = 128;
 constexpr WorkBudget kMaxSubtractionWork = 20'000;
@@ -82,42 +77,6 @@ void load_batch_row(const ExpandOperator& expand, const AdjacencyAccess& list, F
 
 }  // namespace
 
-// The other fields identify the count.
-struct GraphReader::SuspendedCount {
-  const AdjacencyAccess* list;
-  const Snapshot* snapshot;
-  NodeKey node;
-  std::optional<NodeKey> neighbor;
-  std::vector<Value> bounds;
-  NeighborCount count;
-};
-
-NeighborCount GraphReader::advance_neighbor_count(const AdjacencyAccess& list, const EdgeScan& scan,
-                                                  const Snapshot& snapshot, bool is_resumed,
-                                                  WorkBudget& budget) {
-  const std::size_t max_edge_count = context_.settings.scale_threshold(kMaxDistinctEdges);
-  NeighborCount count;
-  std::shared_ptr<SuspendedCount> suspended = std::exchange(suspended_count_, nullptr);
-  if (is_resumed) {
-    if (!suspended || suspended->list != &list || suspended->snapshot != &snapshot ||
-        suspended->node != scan.node || suspended->neighbor != scan.neighbor ||
-        !std::ranges::equal(suspended->bounds, bounds_, are_equivalent)) {
-      // The row has moved to another request. Suspending it again might repeat that forever.
-      const WorkBudget max_work = context_.settings.scale_threshold(kMaxDistinctScanWork);
-      WorkBudget remaining_work = max_work;
-      snapshot.advance_neighbor_count(scan, max_edge_count, count, remaining_work);
-      budget -= max_work - remaining_work;
-      return {.phase = NeighborCount::Phase::kDone, .result = count.result};
-    }
-    count = std::move(suspended->count);
-  }
-  snapshot.advance_neighbor_count(scan, max_edge_count, count, budget);
-  if (count.is_done()) return count;
-  suspended_count_ = std::make_shared<SuspendedCount>(
-      SuspendedCount{&list, &snapshot, scan.node, scan.neighbor, bounds_, std::move(count)});
-  return {};
-}
-
 // Fills the batch with the whole list minus the excluded edges. Returns false if that takes too
 // long for one step, since a part of the list may not include those edges.
 bool GraphReader::try_count_with_exclusions(const EdgeScan& scan, const Snapshot& snapshot) {
@@ -159,22 +118,13 @@ bool GraphReader::count_list(const ExpandOperator& expand, const AdjacencyAccess
       reports_early ? std::min(context_.budget, kFirstCountWork) : context_.budget, 1);
   WorkBudget budget = initial_budget;
   if (list.counts_neighbors) {
-    // A scan of edges never has this state, so it marks a suspended count. The position is the
-    // start of the list, where a replica of release 0.2.1 resumes with a scan.
-    constexpr auto kInCount = ScanCursor::State::kInIndex;
-    std::optional<std::uint64_t> neighbor_count;
-    if ((is_at_start && !may_reject) || cursor.state == kInCount) {
-      const NeighborCount count =
-          advance_neighbor_count(list, scan, snapshot, !is_at_start, budget);
-      cursor.state = count.is_done() ? ScanCursor::State::kStart : kInCount;
-      cursor.position = std::bit_cast<decltype(cursor.position)>(graph_internal::kMinEdgeKey);
-      neighbor_count = count.result;
-    }
-    if (!neighbor_count) {
+    const std::optional<std::uint64_t> count = count_distinct(list, scan, snapshot, cursor, budget);
+    if (!count) {
       context_.deduct_recorded_work(initial_budget - budget);
-      return cursor.state != kInCount && scan_list(expand, list, scan, snapshot, cursor, visitor);
+      return cursor.state != kInDistinctCount &&
+             scan_list(expand, list, scan, snapshot, cursor, visitor);
     }
-    batch.edge_count = *neighbor_count;
+    batch.edge_count = batch.summed_edge_count = *count;
     cursor.state = ScanCursor::State::kDone;
   } else if (may_reject && is_at_start && !skips_self_loop_ && residual_ranges_.empty() &&
              !scan.neighbor && scan.edge_id.lower.is_null() && scan.edge_id.upper.is_null() &&

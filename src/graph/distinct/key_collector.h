@@ -1,0 +1,50 @@
+// Reads what a distinct count compares, a neighbor or a property, from rows of one list.
+#pragma once
+
+#include <cstdint>
+#include <optional>
+#include <vector>
+
+#include "graph/adjacency/edge_block.h"
+
+namespace epochgraph::graph_internal {
+
+struct EdgeRowView;
+
+// A NodeKey without its label, a number, a string of up to 11 bytes, or the keyed 96-bit hash of a
+// longer one, as for a node id.
+struct [[gnu::packed, gnu::aligned(4)]] DistinctKey {
+  std::uint64_t low;
+  std::uint32_t high;
+
+  static DistinctKey from_node(const NodeKey& node) { return {node.low, node.high}; }
+  bool operator==(const DistinctKey&) const = default;
+  template <typename Hash>
+  friend Hash AbslHashValue(Hash hash, const DistinctKey& key) {
+    return Hash::combine(std::move(hash), std::uint64_t{key.low}, std::uint32_t{key.high});
+  }
+};
+using DistinctKeys = std::vector<DistinctKey>;
+
+// Ownership: the arguments of the constructor outlive the collector.
+class KeyCollector {
+ public:
+  // Appends to `keys` the non-null values of `property`, or the neighbors if it is nullopt.
+  KeyCollector(const RowLayout& layout, std::optional<PropertyId> property,
+               const IdHashKey& hash_key, DistinctKeys& keys)
+      : layout_(layout), property_(property), hash_key_(hash_key), keys_(keys) {}
+
+  void add_row(const EdgeRowView& row, WorkBudget& budget);
+  void add_rows(const EdgeBlock& block, const RowSelection& selection, WorkBudget& budget);
+
+ private:
+  // `value` is a non-null cell of `column`.
+  DistinctKey make_value_key(std::size_t column, std::int64_t value, WorkBudget& budget) const;
+
+  const RowLayout& layout_;
+  const std::optional<PropertyId> property_;
+  const IdHashKey& hash_key_;
+  DistinctKeys& keys_;
+};
+
+}  // namespace epochgraph::graph_internal

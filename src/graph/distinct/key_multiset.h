@@ -1,0 +1,61 @@
+// The number of rows of each DistinctKey. It has many hash tables, so that no rehash takes long.
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+
+#include <span>
+#include <vector>
+
+#include "graph/distinct/key_collector.h"
+
+namespace epochgraph::graph_internal {
+
+class KeyMultiset {
+ public:
+  // Of one update of a multiset that does not fit in the cache.
+  static constexpr WorkBudget kUpdateCost = 3;
+  // Just after a table has doubled.
+  static constexpr std::size_t kMaxBytesPerKey = 40;
+
+  std::size_t get_distinct_count() const { return distinct_count_; }
+  std::int64_t get_count(const DistinctKey& key) const;
+  // No count may become negative.
+  void change_count(const DistinctKey& key, std::int64_t difference);
+  // As change_count for each of `keys`, with overlapping cache misses.
+  void change_counts(std::span<const DistinctKey> keys, std::int64_t difference);
+  std::size_t get_byte_count() const { return slot_count_ * (sizeof(Shard::value_type) + 1); }
+
+ private:
+  using Shard = absl::flat_hash_map<DistinctKey, std::uint32_t>;
+
+  std::vector<Shard> shards_;  // Empty before the first update.
+  std::size_t distinct_count_ = 0;
+  // Estimated from the greatest `distinct_count_`, since the tables' own sizes are not
+  // deterministic.
+  std::size_t slot_count_ = 0;
+};
+
+// Counts the distinct keys of one scan. Few keys stay in an array, which is faster than a
+// KeyMultiset.
+class DistinctCounter {
+ public:
+  // The caller appends keys, and then calls commit_keys.
+  DistinctKeys& get_pending_keys() { return pending_; }
+  void commit_keys(WorkBudget& budget);
+  // Requires that `key` was added, and that count_distinct has not been called.
+  void remove_key(const DistinctKey& key);
+  std::size_t get_stored_count() const { return pending_.size() + multiset_.get_distinct_count(); }
+  bool is_large() const { return multiset_.get_distinct_count() > 0; }
+  // Nullopt if `budget` runs out; a later call continues.
+  std::optional<std::uint64_t> count_distinct(WorkBudget& budget);
+
+ private:
+  DistinctKeys pending_;  // Empty after commit_keys, unless `multiset_` is.
+  KeyMultiset multiset_;
+  // A hash table of the first `hashed_count_` pending keys. A slot is 0, or 1 + an index.
+  std::vector<std::uint16_t> slots_;
+  std::size_t hashed_count_ = 0;
+  std::size_t repeat_count_ = 0;
+};
+
+}  // namespace epochgraph::graph_internal

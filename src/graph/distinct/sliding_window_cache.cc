@@ -1,0 +1,198 @@
+#include "graph/distinct/sliding_window_cache.h"
+
+#include <algorithm>
+#include <cmath>
+
+#include "graph/distinct/sliding_window.h"
+
+namespace epochgraph::graph_internal {
+namespace {
+
+// Each window of a list adds to the cost of every write of that list.
+constexpr std::size_t kMaxWindowsPerList = 32;
+// A window copies the strings of its filters.
+constexpr std::size_t kMaxFilterBytes = 4096;
+// Of a window without rows, its shape included.
+constexpr std::size_t kWindowBytes = 8192;
+constexpr TimestampMs kScanIntervalMs = 1000;
+
+std::size_t get_max_byte_count(const Store& store) {
+  constexpr std::size_t kMinByteCount = 4 << 20;
+  return std::max<std::size_t>(store.arena.get_used_bytes() / 2, kMinByteCount);
+}
+
+std::size_t count_filter_bytes(const EdgeScan& scan) {
+  std::size_t byte_count = 0;
+  for (const PropertyFilter& filter : scan.filters) {
+    byte_count += sizeof(filter) + filter.range.lower.text.size() + filter.range.upper.text.size();
+    for (const Scalar& value : filter.values) byte_count += sizeof(value) + value.text.size();
+  }
+  return byte_count;
+}
+
+// True if each bound of `read` is close to that of `bounds`, which a read at `timestamp` had, or to
+// where that would be if it moved with the clock.
+bool has_close_bounds(const DistinctRead& read, const CellRange& bounds, TimestampMs timestamp) {
+  constexpr double kMinToleranceMs = 1000;
+  constexpr double kMaxToleranceMs = 12 * 3'600'000;
+  constexpr double kLengthShare = 1.0 / 64;
+  const auto subtract = [](std::int64_t left, std::int64_t right) {
+    return static_cast<double>(left) - static_cast<double>(right);
+  };
+  const CellRange& range = read.window.range;
+  const double length_ms = subtract(std::min(range.max, read.state.timestamp), range.min);
+  const double tolerance_ms =
+      std::clamp(length_ms * kLengthShare, kMinToleranceMs, kMaxToleranceMs);
+  const double elapsed_ms = subtract(read.state.timestamp, timestamp);
+  const auto is_close = [&](double shift_ms) {
+    return std::min(std::abs(shift_ms), std::abs(shift_ms - elapsed_ms)) <= tolerance_ms;
+  };
+  return is_close(subtract(range.min, bounds.min)) && is_close(subtract(range.max, bounds.max));
+}
+
+}  // namespace
+
+auto SlidingWindowCache::find_entry(const DistinctRead& read) const -> Entry* {
+  const auto list = lists_.find(ListId(read.record, read.scan.list));
+  if (list == lists_.end()) return nullptr;
+  for (Entry& entry : list->second) {
+    if (has_close_bounds(read, entry.bounds, entry.timestamp) &&
+        entry.window->get_shape().matches_read(read)) {
+      return &entry;
+    }
+  }
+  return nullptr;
+}
+
+void SlidingWindowCache::update_byte_count(Entry& entry) const {
+  byte_count_ -= std::exchange(entry.byte_count, kWindowBytes + entry.window->get_byte_count());
+  byte_count_ += entry.byte_count;
+}
+
+void SlidingWindowCache::update_entry(Entry& entry, const DistinctRead& read) const {
+  update_byte_count(entry);
+  entry.bounds = read.window.range;
+  entry.timestamp = read.state.timestamp;
+  // An abandoned window prevents another attempt until it is freed.
+  if (!entry.window->is_abandoned()) entry.applied_epoch = read.store.epochs.back().epoch;
+}
+
+auto SlidingWindowCache::find_window(const DistinctRead& read) const -> Match {
+  const std::scoped_lock lock(mutex_);
+  Entry* entry = find_entry(read);
+  if (entry == nullptr) return {};
+  update_entry(*entry, read);
+  // A build stops early, so that it does not displace the complete windows when those grow.
+  const std::size_t limit =
+      get_max_byte_count(read.store) / 8 * (entry->window->is_built() ? 8 : 7);
+  return {entry->window, limit - std::min(limit, byte_count_ - entry->byte_count)};
+}
+
+void SlidingWindowCache::add_window(const DistinctRead& read) const {
+  // The writer tests rows with the catalog of the applied epoch.
+  if (read.store.epochs.back().catalog != read.store.catalog ||
+      count_filter_bytes(read.scan) > kMaxFilterBytes) {
+    return;
+  }
+  const std::scoped_lock lock(mutex_);
+  if (find_entry(read) != nullptr || byte_count_ > get_max_byte_count(read.store)) return;
+  auto window = std::make_shared<SlidingWindow>(read, last_change_epoch_);
+  std::vector<Entry>& entries = lists_[ListId(read.record, read.scan.list)];
+  // Any fixed order of replacement has a sequence of reads for which no window is ever built.
+  Entry& entry = entries.size() < kMaxWindowsPerList
+                     ? entries.emplace_back()
+                     : entries[mix_bits(++replacement_count_) % entries.size()];
+  if (entry.window && entry.window->has_multiset()) return;
+  entry.window = std::move(window);
+  update_entry(entry, read);
+}
+
+std::size_t SlidingWindowCache::count_bytes() const {
+  const std::scoped_lock lock(mutex_);
+  for (auto& [list, entries] : lists_) {
+    for (Entry& entry : entries) update_byte_count(entry);
+  }
+  return byte_count_ + tombstones_.size() * sizeof(Tombstone);
+}
+
+void SlidingWindowCache::record_change(Store& store, const NodeRecord& record,
+                                       std::vector<Entry>& entries, const EdgeRowView* old_row,
+                                       const EdgeRowView* row) {
+  std::erase_if(entries, [&](Entry& entry) {
+    entry.window->record_change(store, record, old_row, row);
+    update_byte_count(entry);
+    // Reads keep the limit, unless changes arrive much faster than they do.
+    const bool is_erased = byte_count_ > get_max_byte_count(store) / 4 * 5;
+    if (is_erased) byte_count_ -= entry.byte_count;
+    return is_erased;
+  });
+}
+
+void SlidingWindowCache::record_write(Store& store, const NodeRecord& record, const ListId& list,
+                                      RowSpan old_row, RowSpan row) {
+  last_change_epoch_ = store.epochs.back().epoch + 1;
+  const auto found = lists_.find(list);
+  if (found == lists_.end()) return;
+  const RowLayout* layout = &store.layouts[list.key.edge_type.value];
+  const EdgeRowView old_view{layout, list.key.neighbor_label, nullptr, 0, old_row};
+  const EdgeRowView view{layout, list.key.neighbor_label, nullptr, 0, row};
+  record_change(store, record, found->second, old_row.empty() ? nullptr : &old_view, &view);
+}
+
+void SlidingWindowCache::record_removals(Store& store, const NodeRecord& record, const ListId& list,
+                                         const EdgeBlock& block,
+                                         std::span<const std::uint8_t> indexes) {
+  last_change_epoch_ = store.epochs.back().epoch + 1;
+  const auto found = lists_.find(list);
+  if (found == lists_.end()) return;
+  const RowLayout* layout = &store.layouts[list.key.edge_type.value];
+  for (const std::uint8_t index : indexes) {
+    if (store.tombstones.find_death(list, block, index) != kNever) continue;
+    const EdgeRowView view{layout, list.key.neighbor_label, &block, index};
+    record_change(store, record, found->second, &view, nullptr);
+  }
+}
+
+void SlidingWindowCache::record_tombstone(const Store& store, const Tombstone& tombstone) {
+  last_change_epoch_ = store.epochs.back().epoch + 1;
+  if (!lists_.empty()) tombstones_.push_back(tombstone);
+}
+
+template <typename Predicate>
+void SlidingWindowCache::erase_entries(Predicate is_erased) {
+  byte_count_ = 0;
+  for (auto list = lists_.begin(); list != lists_.end();) {
+    std::erase_if(list->second, is_erased);
+    for (const Entry& entry : list->second) byte_count_ += entry.byte_count;
+    list = list->second.empty() ? lists_.erase(list) : std::next(list);
+  }
+  if (lists_.empty()) tombstones_.clear();
+}
+
+void SlidingWindowCache::adopt_catalog(const Store& store, const Catalog& previous) {
+  last_change_epoch_ = store.epochs.back().epoch + 1;
+  const Catalog& next = *store.catalog;
+  const bool has_same_splits =
+      previous.split_nodes == next.split_nodes && previous.merging_node == next.merging_node;
+  erase_entries([&](const Entry& entry) {
+    const EdgeScan& scan = entry.window->get_shape().get_scan();
+    const EdgeTypeId type = scan.list.edge_type;
+    return previous.schema.get_edge_type(type) != next.schema.get_edge_type(type) ||
+           (!has_same_splits && (previous.is_split(scan.node) || next.is_split(scan.node)));
+  });
+}
+
+void SlidingWindowCache::free_unused_windows(const Store& store) {
+  const EpochState& horizon = store.epochs.front();
+  while (!tombstones_.empty() && tombstones_.front().position < horizon.end)
+    tombstones_.pop_front();
+  if (horizon.timestamp < last_scan_time_ + kScanIntervalMs) return;
+  last_scan_time_ = horizon.timestamp;
+  erase_entries([&](const Entry& entry) { return entry.applied_epoch < horizon.epoch; });
+}
+
+void SlidingWindowCache::clear() {
+  erase_entries([](const Entry&) { return true; });
+}
+
+}  // namespace epochgraph::graph_internal

@@ -1,0 +1,77 @@
+// The sliding windows of one partition. Reads add them, and one that has had no read since the
+// horizon is freed. None is checkpointed and no cursor depends on one, so replicas differ in them.
+// Threads: the const functions are for readers, which share the partition's latch. The others need
+// it exclusively.
+#pragma once
+
+#include <absl/container/btree_map.h>
+
+#include <memory>
+#include <mutex>
+#include <vector>
+
+#include "base/time.h"
+#include "graph/nodes/tombstone_set.h"
+
+namespace epochgraph::graph_internal {
+
+struct DistinctRead;
+struct EdgeRowView;
+class SlidingWindow;
+struct Store;
+
+class SlidingWindowCache {
+ public:
+  struct Match {
+    std::shared_ptr<SlidingWindow> window;  // Null if there is none.
+    std::size_t max_byte_count = 0;         // What the other windows leave for it.
+  };
+
+  // Finds a window with the shape of `read`, and with nearly its bounds.
+  Match find_window(const DistinctRead& read) const;
+  // Adds one unless there is one, or the list has too many. That only starts to record changes.
+  void add_window(const DistinctRead& read) const;
+  const std::deque<Tombstone>& get_tombstones() const { return tombstones_; }
+  std::size_t count_bytes() const;
+
+  // Called before `row` is written. `old_row` is empty unless it replaces a live row.
+  void record_write(Store& store, const NodeRecord& record, const ListId& list, RowSpan old_row,
+                    RowSpan row);
+  // Called before the rows `indexes` of `block` are erased, and before their strings are released.
+  void record_removals(Store& store, const NodeRecord& record, const ListId& list,
+                       const EdgeBlock& block, std::span<const std::uint8_t> indexes);
+  void record_tombstone(const Store& store, const Tombstone& tombstone);
+  // Frees the windows whose rows store.catalog may show differently than `previous`.
+  void adopt_catalog(const Store& store, const Catalog& previous);
+  // Called after the horizon has advanced.
+  void free_unused_windows(const Store& store);
+  void clear();
+
+ private:
+  struct Entry {
+    std::shared_ptr<SlidingWindow> window;
+    std::size_t byte_count = 0;  // The share of `byte_count_`.
+    // Of the last read:
+    CellRange bounds;
+    TimestampMs timestamp = 0;
+    Epoch applied_epoch;
+  };
+
+  Entry* find_entry(const DistinctRead& read) const;
+  void update_entry(Entry& entry, const DistinctRead& read) const;
+  void update_byte_count(Entry& entry) const;
+  void record_change(Store& store, const NodeRecord& record, std::vector<Entry>& entries,
+                     const EdgeRowView* old_row, const EdgeRowView* row);
+  template <typename Predicate>
+  void erase_entries(Predicate is_erased);
+
+  mutable std::mutex mutex_;  // Guards the mutable members among readers.
+  mutable absl::btree_map<ListId, std::vector<Entry>> lists_;
+  mutable std::size_t byte_count_ = 0;
+  mutable std::uint64_t replacement_count_ = 0;
+  std::deque<Tombstone> tombstones_;  // From the horizon on, while there are windows.
+  Epoch last_change_epoch_;           // Of any row of the partition.
+  TimestampMs last_scan_time_ = 0;    // The horizon's, when all entries were last checked.
+};
+
+}  // namespace epochgraph::graph_internal
