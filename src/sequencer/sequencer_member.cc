@@ -77,7 +77,7 @@ SequencerMember::SequencerMember(const ServerContext& context, const SequencerSe
     peers_.handle_update(sender, std::move(update));
   });
   register_handler<VersionReply>([this](ServerId server, const VersionReply& reply) {
-    if (Leader* leader = update_leader()) leader->handle_version(server, reply);
+    if (Leader* leader = update_leader()) leader->get_planner().handle_version(server, reply);
   });
   register_storage_handlers();
   register_gateway_handlers();
@@ -129,13 +129,13 @@ void SequencerMember::register_storage_handlers() {
     if (Leader* leader = update_leader()) leader->handle_copy_origins(server, copies);
   });
   register_handler<IndexPage>([this](ServerId, IndexPage& page) {
-    if (Leader* leader = update_leader()) leader->handle_index_page(std::move(page));
+    if (Leader* leader = update_leader()) leader->get_planner().handle_index_page(std::move(page));
   });
   register_handler<EdgePageReply>([this](ServerId, EdgePageReply& reply) {
-    if (Leader* leader = update_leader()) leader->handle_edge_page(std::move(reply));
+    if (Leader* leader = update_leader()) leader->get_planner().handle_edge_page(std::move(reply));
   });
   register_handler<HubStatistics>([this](ServerId, const HubStatistics& statistics) {
-    if (Leader* leader = update_leader()) leader->handle_hub_statistics(statistics);
+    if (Leader* leader = update_leader()) leader->get_planner().handle_hub_statistics(statistics);
   });
   register_handler<ForwardedStatistics>([this](ServerId, const ForwardedStatistics& forwarded) {
     if (Leader* leader = update_leader()) {

@@ -1,4 +1,3 @@
-// Admission, sealing and replies of Leader.
 #include "sequencer/leader/leader.h"
 
 #include <spdlog/spdlog.h>
@@ -7,18 +6,14 @@
 
 #include "format/position_slice.h"
 #include "model/record.h"
+#include "rpc/metadata/unconfirmed_time.h"
 #include "sequencer/admission/resource_limits.h"
 #include "sequencer/clock/relative_deadlines.h"
 #include "sequencer/feed/position_slicer.h"
 
-#include "rpc/metadata/unconfirmed_time.h"
-
 namespace epochgraph {
 namespace {
 
-// An epoch is sealed early at this size, so that replicas report progress in small steps.
-constexpr std::uint64_t kFullEpochBytes = std::uint64_t{4} << 20;
-constexpr std::size_t kFullEpochBatchCount = 8192;
 constexpr std::size_t kLargeBatchBytes = std::size_t{8} << 20;
 // A node's record may go to every partition, so a server receives it once for each of its replicas.
 constexpr std::uint64_t kBroadcastWeight = 16;
@@ -30,10 +25,7 @@ constexpr Duration kThrottleReportTime = 1s;
 constexpr Duration kMinTenureBeforeHandover = 10s;
 // Without a commit for this long, a follower that is short of memory may be needed for one.
 constexpr Duration kMaxCommitStall = 3s;
-// Followers with stalled disks still answer read rounds. A probe waits for the commit of older
-// epochs, so that it confirms no epoch whose time has long passed.
-constexpr Duration kMaxUnconfirmedSealAge = 1s;
-constexpr std::size_t kMaxWaitingCount = 4096;  // Of commands, and of probes.
+constexpr std::size_t kMaxWaitingCommandCount = 4096;
 constexpr std::size_t kMaxUncommittedEpochCount = 4096;
 
 }  // namespace
@@ -42,14 +34,15 @@ Leader::Leader(const LeaderDependencies& dependencies)
     : LeaderDependencies(dependencies),
       term_(raft.get_term()),
       first_index_(raft.get_replicator().get_first_index()),
-      metadata_(history.get_state()),
-      batches_(history.get_state(), settings, metadata_),
+      tail_(history.get_state()),
+      batches_(history.get_state(), settings, tail_.metadata),
       throttle_(settings),
       pacer_(settings),
       catch_up_pacer_(settings, history),
-      tuner_(context, settings),
-      version_poll_(context),
-      next_planning_time_(context.loop.get_time()) {
+      memory_checker_(dependencies, tail_),
+      commands_(dependencies, tail_, batches_, memory_checker_, [this] { return check_growth(); }),
+      planner_(dependencies, tail_, memory_checker_),
+      probes_(dependencies, tail_, first_index_) {
   for (const ServerDescriptor& server : history.get_catalog().topology.servers) {
     if (server.is_gateway)
       context.messenger.send_message(server.id, LeaderAnnouncement{get_hint()});
@@ -58,15 +51,17 @@ Leader::Leader(const LeaderDependencies& dependencies)
 
 void Leader::handle_batch(const GatewayRoute& route, SubmitBatch batch) {
   const Schema& schema = history.get_catalog().schema;
-  Status status = clock_.check_edge_times(batch.records, schema);
-  if (status && metadata_.find_value(kUnconfirmedTimeKey))
-    status = clock_.check_edge_lifetimes(schema);
+  Status status = tail_.clock.check_edge_times(batch.records, schema);
+  if (status && tail_.metadata.find_value(kUnconfirmedTimeKey))
+    status = tail_.clock.check_edge_lifetimes(schema);
   if (!status) return send_reply(make_refusal({route, batch.request_id}, status.get_error()));
   const RecordedHeadroom* headroom = progress.find_member_headroom(context.server_id);
   if (headroom != nullptr && headroom->resources.memory.limit_bytes > 0)
     batches_.set_available_memory(headroom->resources.memory.available_bytes);
   has_received_large_batch_ = has_received_large_batch_ || batch.records.size() >= kLargeBatchBytes;
-  const Status catalog_status = check_split_deletes(batch.records);
+  const Status catalog_status =
+      is_ready() ? memory_checker_.check_split_deletes(batch.records, get_growth_bytes() == 0)
+                 : Status();
   batches_.add_batch(route, std::move(batch), context.loop.get_time(), catalog_status);
 }
 
@@ -74,26 +69,17 @@ void Leader::handle_command(const GatewayRoute& route, SubmitCommand command) {
   const RequestOrigin origin{route, command.request_id};
   if (auto reply = command_replies_.add_command(route.gateway, command.request_id))
     return send_reply({route, *std::move(reply)});
-  if (commands_.size() + open_.requests.size() >= kMaxWaitingCount + open_.batches.size()) {
-    send_reply(make_refusal(
-        origin, make_error(ErrorCode::kThrottled, "{} commands are waiting", kMaxWaitingCount)));
+  if (commands_.get_waiting_commands().size() + tail_.open.requests.size() >=
+      kMaxWaitingCommandCount + tail_.open.batches.size()) {
+    send_reply(make_refusal(origin, make_error(ErrorCode::kThrottled, "{} commands are waiting",
+                                               kMaxWaitingCommandCount)));
     return;
   }
-  commands_.push_back({origin, std::move(command.command)});
-}
-
-void Leader::handle_probe(const GatewayRoute& route, const FreshnessProbe& probe) {
-  if (probes_.size() >= kMaxWaitingCount) probes_.pop_front();
-  raft::LogIndex index = std::max(raft.get_commit_index(), first_index_);
-  for (const SealedEpoch& epoch : sealed_) {
-    if (context.loop.get_time() - epoch.seal_time < kMaxUnconfirmedSealAge) break;
-    index = std::max(index, epoch.index);
-  }
-  probes_.push_back({{route, probe.probe_id}, raft.get_replicator().request_read_round(), index});
+  commands_.add_command({origin, std::move(command.command)});
 }
 
 void Leader::handle_statistics(ServerId server, const ReplicaStatistics& statistics) {
-  tuner_.record_statistics(statistics);
+  planner_.handle_statistics(statistics);
   const std::vector<PartitionPlacement>& placements = history.get_catalog().topology.partitions;
   for (const ReplicaDigest& digest : statistics.digests) {
     if (digest.partition.value >= placements.size()) continue;
@@ -115,17 +101,18 @@ void Leader::handle_commit() {
   for (const StreamPosition& changed : history.get_last_record().positions) {
     batches_.handle_commit(changed.stream);
   }
-  metadata_.handle_commit(history.get_last_record().metadata);
-  if (history.get_last_index() == first_index_) catalog_ = state.catalog;
+  tail_.metadata.handle_commit(history.get_last_record().metadata);
+  if (history.get_last_index() == first_index_) tail_.catalog = state.catalog;
   if (history.get_last_index() == first_index_ || state.catalog->version == state.position.epoch) {
     pacer_.set_topology(state.catalog->topology);
   }
-  if (sealed_.empty() || sealed_.front().index > history.get_last_index()) return;
-  GRAPH_CHECK(sealed_.front().index == history.get_last_index() &&
-                  sealed_.front().epoch == state.position.epoch,
-              "epoch {} was sealed as entry {}, but entry {} is epoch {}", sealed_.front().epoch,
-              sealed_.front().index, history.get_last_index(), state.position.epoch);
-  for (WaitingRequest& request : sealed_.front().requests) {
+  if (tail_.sealed.empty() || tail_.sealed.front().index > history.get_last_index()) return;
+  GRAPH_CHECK(tail_.sealed.front().index == history.get_last_index() &&
+                  tail_.sealed.front().epoch == state.position.epoch,
+              "epoch {} was sealed as entry {}, but entry {} is epoch {}",
+              tail_.sealed.front().epoch, tail_.sealed.front().index, history.get_last_index(),
+              state.position.epoch);
+  for (WaitingRequest& request : tail_.sealed.front().requests) {
     SubmitReply reply{.request_id = request.origin.request_id,
                       .outcome = SubmitOutcome::kAccepted,
                       .epoch = state.position.epoch,
@@ -138,13 +125,13 @@ void Leader::handle_commit() {
     if (details.replay_sums || details.suppression) reply.details.value = std::move(details);
     send_reply({request.origin.route, std::move(reply)});
   }
-  counters.commit_latency.record_duration(commit_time_ - sealed_.front().seal_time);
-  sealed_.pop_front();
+  counters.commit_latency.record_duration(commit_time_ - tail_.sealed.front().seal_time);
+  tail_.sealed.pop_front();
 }
 
 std::optional<MonotonicTime> Leader::run_pending_work() {
   const MonotonicTime now = context.loop.get_time();
-  answer_probes();
+  probes_.answer_probes(get_hint());
   update_follower_windows(now);
   if (const auto successor = choose_successor_by_memory(
           raft.get_log().get_voters(), [&](ServerId member) { return is_member_caught_up(member); },
@@ -161,15 +148,16 @@ std::optional<MonotonicTime> Leader::run_pending_work() {
   while (is_last_entry_loaded_ || load_last_entry()) {
     if (is_ready()) {
       identities_.append_updates(history.get_state(), raft.get_replicator(), context.loop,
-                                 open_.metadata);
+                                 tail_.open.metadata);
       update_limits(now);
-      execute_commands();
+      commands_.execute_commands([this](AddressedReply reply) { send_reply(std::move(reply)); });
       admit_batches(now);
     }
-    const MonotonicTime seal_time = std::max(
-        is_epoch_full() ? now
-                        : pacer_.get_seal_time(has_open_content() || has_rejoin_content(), now),
-        clock_.get_min_seal_time());
+    const MonotonicTime seal_time =
+        std::max(tail_.is_epoch_full()
+                     ? now
+                     : pacer_.get_seal_time(has_open_content() || has_rejoin_content(), now),
+                 tail_.clock.get_min_seal_time());
     if (now < seal_time) {
       next_seal_time = seal_time;
       break;
@@ -213,8 +201,8 @@ void Leader::update_follower_windows(MonotonicTime now) {
 }
 
 bool Leader::load_last_entry() {
-  last_epoch_ = history.get_last_epoch();
-  clock_.set_timestamp(history.get_state().timestamp);
+  tail_.last_epoch = history.get_last_epoch();
+  tail_.clock.set_timestamp(history.get_state().timestamp);
   if (raft.get_log().get_last_index() > history.get_last_index()) {
     const auto stored = raft.get_log().find_entry(raft.get_log().get_last_index());
     if (!stored) return false;
@@ -223,13 +211,13 @@ bool Leader::load_last_entry() {
       context.loop.stop_with_failure("sequencer: " + entry.get_error().message);
       return false;
     }
-    last_epoch_ = entry->epoch;
-    clock_.set_timestamp(entry->timestamp);
+    tail_.last_epoch = entry->epoch;
+    tail_.clock.set_timestamp(entry->timestamp);
   }
   // The first entry holds the catalog, so that the log alone determines every later state.
-  if (last_epoch_ == Epoch()) {
-    open_.catalog = history.get_catalog();
-    identities_.append_first_updates(*open_.catalog, context.loop, open_.metadata);
+  if (tail_.last_epoch == Epoch()) {
+    tail_.open.catalog = history.get_catalog();
+    identities_.append_first_updates(*tail_.open.catalog, context.loop, tail_.open.metadata);
   }
   is_last_entry_loaded_ = true;
   return true;
@@ -237,11 +225,17 @@ bool Leader::load_last_entry() {
 
 std::uint64_t Leader::get_end_offset() const {
   return history.get_last_record().end_offset +
-         raft.get_log().get_bytes_after(history.get_last_index()) + open_.byte_count;
+         raft.get_log().get_bytes_after(history.get_last_index()) + tail_.open.byte_count;
 }
 
 std::uint64_t Leader::get_growth_bytes() const {
   return limits_.growth.end_offset - std::min(limits_.growth.end_offset, get_end_offset());
+}
+
+Status Leader::check_growth() {
+  if (get_growth_bytes() > 0) return {};
+  last_throttle_.emplace(limits_.growth, context.loop.get_time());
+  return make_error(ErrorCode::kThrottled, "{}", describe_limit(limits_.growth));
 }
 
 void Leader::update_limits(MonotonicTime now) {
@@ -254,7 +248,7 @@ void Leader::update_limits(MonotonicTime now) {
   limits_ = throttle_.compute_limits(history, raft.get_log().get_voters(), progress,
                                      get_end_offset(), now);
   apply_leader_memory_limit(history.get_catalog().topology, progress, context.server_id, limits_);
-  tuner_.set_spare_memory(find_min_spare_memory(history.get_catalog().topology, progress, now));
+  planner_.set_spare_memory(find_min_spare_memory(history.get_catalog().topology, progress, now));
   batches_.unblock_streams(limits_.compute_room(get_end_offset()));
   if (batches_.has_blocked_stream()) {
     const auto& [cost, adds_data] = batches_.get_oldest_blocked_batch();
@@ -265,8 +259,8 @@ void Leader::update_limits(MonotonicTime now) {
 
 void Leader::admit_batches(MonotonicTime now) {
   batches_.check_batches();
-  if (is_loading()) return;
-  while (batches_.has_admissible_batch() && !is_epoch_full()) {
+  if (tail_.is_loading()) return;
+  while (batches_.has_admissible_batch() && !tail_.is_epoch_full()) {
     if (get_end_offset() >= limits_.any_batch.end_offset) {
       last_throttle_.emplace(limits_.any_batch, now);
       return;
@@ -276,65 +270,56 @@ void Leader::admit_batches(MonotonicTime now) {
     std::optional<AdmittedBatch> batch =
         batches_.admit_batch(limits_.compute_room(get_end_offset()));
     if (!batch) return;
-    throttle_.charge_batch(get_end_offset() - open_.byte_count, batch->cost, limits_);
+    throttle_.charge_batch(get_end_offset() - tail_.open.byte_count, batch->cost, limits_);
     ++counters.admitted_batch_count;
     counters.hold_latency.record_duration(now - batch->arrival_time);
-    if (open_.batches.empty()) open_.first_admission_time = now;
-    open_.byte_count += kBatchHeaderBytes + batch->stream.size() + batch->records.size();
-    open_.position_byte_count += count_position_bytes(batch->stream, batch->metadata);
-    open_.broadcast_byte_count += kBroadcastWeight * count_node_record_bytes(batch->records);
-    metadata_.admit_updates(batch->metadata);
-    std::ranges::move(batch->metadata, std::back_inserter(open_.metadata));
-    open_.requests.push_back({batch->origin, batch->stream, batch->skipped_count,
-                              batch->replay_sums, open_.suppressions.add_batch(batch->records)});
-    open_.batches.push_back(std::move(*batch));
+    if (tail_.open.batches.empty()) tail_.open.first_admission_time = now;
+    tail_.open.byte_count += kBatchHeaderBytes + batch->stream.size() + batch->records.size();
+    tail_.open.position_byte_count += count_position_bytes(batch->stream, batch->metadata);
+    tail_.open.broadcast_byte_count += kBroadcastWeight * count_node_record_bytes(batch->records);
+    tail_.add_metadata(std::move(batch->metadata));
+    tail_.open.requests.push_back({batch->origin, batch->stream, batch->skipped_count,
+                                   batch->replay_sums,
+                                   tail_.open.suppressions.add_batch(batch->records)});
+    tail_.open.batches.push_back(std::move(*batch));
   }
 }
 
 void Leader::admit_pages(EpochEntry& entry) {
   const auto admit_records = [&](std::string_view records) {
-    const BatchCost cost = page_cost_estimator_.estimate_cost(records, catalog_);
+    const BatchCost cost = page_cost_estimator_.estimate_cost(records, tail_.catalog);
     if (cost.disk_bytes > limits_.growth_costs.compute_room(get_end_offset()).disk_bytes)
       return false;
-    throttle_.charge_batch(get_end_offset() - open_.byte_count, cost, limits_);
+    throttle_.charge_batch(get_end_offset() - tail_.open.byte_count, cost, limits_);
     return true;
   };
-  backfill_.extend_entry(entry, *catalog_, get_growth_bytes() > 0, admit_records);
-  tuner_.extend_entry(entry, *catalog_, get_growth_bytes() > 0, admit_records);
+  planner_.extend_entry(entry, [this] { return get_growth_bytes() > 0; }, admit_records);
 }
 
-bool Leader::has_open_content() const { return !open_.requests.empty(); }
+bool Leader::has_open_content() const { return !tail_.open.requests.empty(); }
 
 bool Leader::has_rejoin_content() const {
-  return has_identity_update(open_.metadata) ||
+  return has_identity_update(tail_.open.metadata) ||
          raft.get_replicator().needs_activation_entry(raft.is_recovering());
 }
 
-bool Leader::is_epoch_full() const {
-  return open_.byte_count + open_.broadcast_byte_count >= kFullEpochBytes ||
-         open_.position_byte_count >= kFullPositionSliceBytes ||
-         open_.batches.size() >= kFullEpochBatchCount;
-}
-
 TimestampMs Leader::advance_time(const GroupTime& group, MonotonicTime now) {
-  const TimeState previous = read_time_state(metadata_);
-  const TimestampMs previous_timestamp = clock_.get_timestamp();
+  const TimeState previous = read_time_state(tail_.metadata);
+  const TimestampMs previous_timestamp = tail_.clock.get_timestamp();
   // The catalog records the step of a confirmation, and only a ready leader can change it.
   const bool defers_step = !is_ready() && history.get_catalog().pending_gap_ms > 0;
-  const TimestampMs timestamp =
-      clock_.advance_timestamp(defers_step ? limit_group_time(group, previous_timestamp) : group,
-                               open_.min_timestamp, now, previous);
-  TimeState next = clock_.get_state();
+  const TimestampMs timestamp = tail_.clock.advance_timestamp(
+      defers_step ? limit_group_time(group, previous_timestamp) : group, tail_.open.min_timestamp,
+      now, previous);
+  TimeState next = tail_.clock.get_state();
   if (is_ready()) {
-    if (auto catalog = adapt_catalog_to_time(get_open_catalog(), clock_.get_gap_ms(),
+    if (auto catalog = adapt_catalog_to_time(tail_.get_open_catalog(), tail_.clock.get_gap_ms(),
                                              timestamp - previous_timestamp))
-      open_.catalog = std::move(catalog);
+      tail_.open.catalog = std::move(catalog);
   }
   if (get_log_version() < kFourthClusterVersion) next = {.is_unconfirmed = next.is_unconfirmed};
   // Until the leader is ready, the metadata may lack entries of earlier terms.
-  std::vector<MetadataUpdate> updates = make_time_updates(previous, next, is_ready());
-  metadata_.admit_updates(updates);
-  std::ranges::move(updates, std::back_inserter(open_.metadata));
+  tail_.add_metadata(make_time_updates(previous, next, is_ready()));
   return timestamp;
 }
 
@@ -345,81 +330,56 @@ ClusterVersion Leader::get_log_version() const {
                                              : history.get_catalog().cluster_version;
 }
 
-void Leader::adapt_catalog_to_records(MonotonicTime now) {
-  if (open_.suppressions.has_suppressions() && !get_open_catalog().has_suppressions) {
-    if (!open_.catalog) open_.catalog = *catalog_;
-    open_.catalog->has_suppressions = true;
-  }
-  for (const AdmittedBatch& batch : open_.batches) {
-    if (auto catalog = tuner_.get_index_selector().demote_conditional_indexes(get_open_catalog(),
-                                                                              batch.records, now)) {
-      open_.catalog = std::move(catalog);
-    }
-  }
-}
-
 bool Leader::seal_epoch(MonotonicTime now) {
   const std::optional<GroupTime> group_time = peers.compute_group_time(raft.get_log().get_voters());
-  if (!group_time || sealed_.size() >= kMaxUncommittedEpochCount) return false;
+  if (!group_time || tail_.sealed.size() >= kMaxUncommittedEpochCount) return false;
   GRAPH_CHECK(raft.is_leader() && raft.get_term() == term_,
               "the leader of term {} seals an epoch in term {}", term_, raft.get_term());
   GRAPH_CHECK(is_ready() || !has_open_content(),
               "requests were admitted before entry {} was committed", first_index_);
-  if (is_ready()) plan_changes(now);
-  adapt_catalog_to_records(now);
+  if (is_ready()) planner_.plan_epoch(now);
 
   const Epoch closed_epoch = progress.get_closed_epoch();
-  GRAPH_CHECK(closed_epoch <= history.get_last_epoch() && history.get_last_epoch() <= last_epoch_,
-              "the closed epoch is {}, the committed epoch {} and the sealed epoch {}",
-              closed_epoch, history.get_last_epoch(), last_epoch_);
+  GRAPH_CHECK(
+      closed_epoch <= history.get_last_epoch() && history.get_last_epoch() <= tail_.last_epoch,
+      "the closed epoch is {}, the committed epoch {} and the sealed epoch {}", closed_epoch,
+      history.get_last_epoch(), tail_.last_epoch);
   const TimestampMs closed_time = history.get_record(history.find_index(closed_epoch)).timestamp;
   // Gateways read the epoch whose close the log records, so it outlives the record of the next one.
   const Epoch horizon = std::min(history.find_epoch_at_time(closed_time - settings.retention_ms),
                                  history.get_state().closed_epoch);
-  last_epoch_ = get_open_epoch();
+  tail_.last_epoch = tail_.get_open_epoch();
   const TimestampMs timestamp = advance_time(*group_time, now);
-  if (open_.catalog) {
-    open_.catalog->version = last_epoch_;
-    catalog_ = std::make_shared<const Catalog>(*open_.catalog);
+  if (tail_.open.catalog) {
+    tail_.open.catalog->version = tail_.last_epoch;
+    tail_.catalog = std::make_shared<const Catalog>(*tail_.open.catalog);
   }
-  EpochEntry entry{last_epoch_,
+  EpochEntry entry{tail_.last_epoch,
                    timestamp,
                    closed_epoch,
                    horizon,
-                   std::move(open_.catalog),
-                   std::move(open_.metadata)};
-  for (const AdmittedBatch& batch : open_.batches) {
+                   std::move(tail_.open.catalog),
+                   std::move(tail_.open.metadata)};
+  for (const AdmittedBatch& batch : tail_.open.batches) {
     entry.batches.push_back(
         {batch.stream, batch.kind, batch.last_position, batch.records, batch.restored_state});
   }
   if (is_ready()) admit_pages(entry);
   std::string payload;
-  payload.reserve(open_.byte_count + 2 * kBatchHeaderBytes);
+  payload.reserve(tail_.open.byte_count + 2 * kBatchHeaderBytes);
   ByteWriter writer(payload);
   entry.encode(writer, get_log_version());
 
-  pacer_.record_seal(last_epoch_, has_open_content(), now);
+  pacer_.record_seal(tail_.last_epoch, has_open_content(), now);
   const raft::LogIndex index =
-      raft.append_entry(raft::SharedBytes(std::move(payload)), std::move(open_.voters));
-  GRAPH_CHECK(sealed_.empty() || sealed_.back().index + 1 == index,
-              "entry {} does not follow the sealed entry {}", index, sealed_.back().index);
-  sealed_.push_back({index, last_epoch_, std::move(open_.requests), now});
-  if (!open_.batches.empty())
-    counters.seal_latency.record_duration(now - open_.first_admission_time);
-  open_ = {};
+      raft.append_entry(raft::SharedBytes(std::move(payload)), std::move(tail_.open.voters));
+  GRAPH_CHECK(tail_.sealed.empty() || tail_.sealed.back().index + 1 == index,
+              "entry {} does not follow the sealed entry {}", index, tail_.sealed.back().index);
+  tail_.sealed.push_back({index, tail_.last_epoch, std::move(tail_.open.requests), now});
+  if (!tail_.open.batches.empty())
+    counters.seal_latency.record_duration(now - tail_.open.first_admission_time);
+  tail_.open = {};
   return true;
-}
-
-void Leader::answer_probes() {
-  for (; !probes_.empty(); probes_.pop_front()) {
-    const WaitingProbe& probe = probes_.front();
-    if (probe.index > history.get_last_index() || !raft.is_round_confirmed(probe.round)) return;
-    const Epoch committed_epoch =
-        history.get_record(std::max(probe.index, history.get_first_index())).position.epoch;
-    send_to_gateway(context.messenger, probe.origin.route,
-                    FreshnessReply{probe.origin.request_id, committed_epoch,
-                                   progress.get_closed_epoch(), get_hint()});
-  }
 }
 
 void Leader::send_reply(AddressedReply reply) {
@@ -439,20 +399,17 @@ void Leader::send_reply(AddressedReply reply) {
 
 void Leader::redirect_requests(const LeaderHint& hint) {
   std::vector<RequestOrigin> origins;
-  for (const SealedEpoch& epoch : sealed_) {
+  for (const SealedEpoch& epoch : tail_.sealed) {
     for (const WaitingRequest& request : epoch.requests) origins.push_back(request.origin);
   }
-  for (const WaitingRequest& request : open_.requests) origins.push_back(request.origin);
-  for (const WaitingCommand& command : commands_) origins.push_back(command.origin);
+  for (const WaitingRequest& request : tail_.open.requests) origins.push_back(request.origin);
+  for (const auto& command : commands_.get_waiting_commands()) origins.push_back(command.origin);
   for (const RequestOrigin& origin : batches_.list_held_requests()) origins.push_back(origin);
   for (const RequestOrigin& origin : origins) {
     send_to_gateway(context.messenger, origin.route,
                     SubmitReply{.request_id = origin.request_id, .hint = hint});
   }
-  for (const WaitingProbe& probe : probes_) {
-    send_to_gateway(context.messenger, probe.origin.route,
-                    FreshnessReply{.probe_id = probe.origin.request_id, .hint = hint});
-  }
+  probes_.redirect_probes(hint);
 }
 
 std::string Leader::get_throttle_reason() const {

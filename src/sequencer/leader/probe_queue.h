@@ -1,0 +1,36 @@
+// The gateways' freshness probes. Each is answered once a quorum has confirmed the leadership after
+// its arrival, with an epoch at least as new as any that was committed before it.
+#pragma once
+
+#include <deque>
+
+#include "sequencer/leader/leader_dependencies.h"
+#include "sequencer/leader/log_tail.h"
+
+namespace epochgraph {
+
+class ProbeQueue : private LeaderDependencies {
+ public:
+  // `first_index` is that of the term's first entry. `tail` outlives this object.
+  ProbeQueue(const LeaderDependencies& dependencies, const LogTail& tail,
+             raft::LogIndex first_index)
+      : LeaderDependencies(dependencies), tail_(tail), first_index_(first_index) {}
+
+  void add_probe(const GatewayRoute& route, const FreshnessProbe& probe);
+  void answer_probes(const LeaderHint& hint);
+  // Answers every probe without an epoch.
+  void redirect_probes(const LeaderHint& hint) const;
+
+ private:
+  struct WaitingProbe {
+    RequestOrigin origin;
+    std::uint64_t round = 0;
+    raft::LogIndex index = 0;
+  };
+
+  const LogTail& tail_;
+  const raft::LogIndex first_index_;
+  std::deque<WaitingProbe> probes_;
+};
+
+}  // namespace epochgraph
