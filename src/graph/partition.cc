@@ -43,6 +43,10 @@ void Partition::join_pool(std::shared_ptr<ReplicatedStorePool> pool) {
   components_->store.replicated.join_pool(std::move(pool), get_horizon(), get_applied_epoch());
 }
 
+void Partition::set_widening_allowance(std::shared_ptr<WideningAllowance> allowance) {
+  components_->store.widening_allowance = std::move(allowance);
+}
+
 bool Partition::has_replicated_work() const { return components_->store.replicated.has_work(); }
 
 void Partition::apply_replicated_step(WorkBudget budget) {
@@ -173,6 +177,10 @@ std::vector<IndexStatistics> Partition::take_index_statistics() {
 
 std::uint64_t Partition::get_graph_used_bytes() const {
   return components_->store.arena.get_used_bytes();
+}
+
+std::uint64_t Partition::estimate_checkpoint_bytes() const {
+  return get_graph_used_bytes() - components_->store.arena.get_derived_bytes();
 }
 
 PartitionStatistics Partition::get_statistics() const {

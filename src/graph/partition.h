@@ -25,6 +25,7 @@
 #include "graph/snapshot.h"
 #include "model/catalog.h"
 #include "model/index_statistics.h"
+#include "graph/memory/widening_allowance.h"
 
 namespace epochgraph {
 
@@ -75,6 +76,8 @@ class Partition {
   // Shares a copy of the replicated properties with the other partitions of `pool`, now if one has
   // the retained epochs, or else from a later epoch on. Repeatable. Requires that no reader runs.
   void join_pool(std::shared_ptr<ReplicatedStorePool> pool);
+  // Without this call, edge blocks widen without a limit.
+  void set_widening_allowance(std::shared_ptr<WideningAllowance> allowance);
 
   // Starts the successor of the applied epoch. `catalog` is null if it is unchanged. `records` is
   // this partition's slice and `replicated_records` the replicated one, in either SliceLayout. Both
@@ -136,6 +139,8 @@ class Partition {
   PartitionStatistics get_statistics() const;
   // PartitionStatistics::graph_used_bytes, in constant time.
   std::uint64_t get_graph_used_bytes() const;
+  // That without the branches and indexes of lists, which bounds the graph's part of a checkpoint.
+  std::uint64_t estimate_checkpoint_bytes() const;
   // Omits the indexes that are being built.
   std::vector<IndexStatistics> take_index_statistics();
 

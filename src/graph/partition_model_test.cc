@@ -99,6 +99,7 @@ class ModelCheck {
     for (std::uint32_t index = 0; index < replicas_.size(); ++index) {
       replicas_[index].partition = std::make_unique<Partition>(PartitionId(index / 2), catalog);
       replicas_[index].partition->join_pool(pool_);
+      limit_widening(replicas_[index]);
     }
   }
 
@@ -174,6 +175,12 @@ class ModelCheck {
     next.shared_slices[kReplicatedSliceId] = shared.copy_slice(kReplicatedSliceId);
     next.graph = std::make_shared<const ReferenceGraph>(std::move(graph));
     log_.push_back(std::move(next));
+  }
+
+  // The two replicas of a partition then differ in their blocks.
+  void limit_widening(Replica& replica) {
+    if (options_.is_memory_short && (&replica - replicas_.data()) % 2 == 0)
+      replica.partition->set_widening_allowance(std::make_shared<WideningAllowance>(0));
   }
 
   void run_maintenance_step(Partition& partition) {
@@ -281,6 +288,7 @@ class ModelCheck {
     replica.tasks.clear();
     replica.partition = *load_checkpoint(std::exchange(replica.checkpoint, {}));
     replica.partition->join_pool(pool_);
+    limit_widening(replica);
     replica.horizon_index = replica.applied_index = replica.checkpoint_index;
     replica.is_applying = false;
     ++coverage_.restart_count;

@@ -9,6 +9,7 @@
 #include <cstdint>
 #include <deque>
 #include <map>
+#include <memory>
 #include <optional>
 #include <set>
 #include <span>
@@ -152,6 +153,7 @@ struct Store {
   const PartitionId id;
   bool has_dropped_times = false;  // has_dropped_time has been true for an edge type.
   Arena arena;
+  std::shared_ptr<WideningAllowance> widening_allowance = std::make_shared<WideningAllowance>();
   UndoLog log;
   NodeHistory node_history;
   EdgeUndoIndex edge_undo_index;

@@ -51,7 +51,7 @@ class Replica {
   Epoch get_oldest_epoch() const { return history_.front().position.epoch; }
   Epoch get_durable_epoch() const;
   const RetainedEpoch& get_checkpoint() const { return checkpoint_; }
-  std::uint64_t get_graph_bytes() const { return partition_->get_graph_used_bytes(); }
+  std::uint64_t get_graph_bytes() const { return partition_->estimate_checkpoint_bytes(); }
   // get_graph_bytes() when the checkpoint was written or loaded.
   std::uint64_t get_checkpoint_graph_bytes() const { return checkpoint_graph_bytes_; }
   // The greatest get_graph_bytes() after a retained epoch, which bounds the graph's part of any

@@ -23,13 +23,24 @@ Replica* ReplicaSet::find_replica(PartitionId partition) const {
 
 void ReplicaSet::insert_replica(const ReplicaPtr& replica) {
   drop_replica(replica->get_id());
-  share_replicated_values(*replica);
+  attach_shared_state(*replica);
   replicas_[replica->get_id()] = replica;
   shared_.publish_replica(replica->get_id(), replica);
 }
 
-void ReplicaSet::share_replicated_values(Replica& replica) const {
+void ReplicaSet::attach_shared_state(Replica& replica) const {
   replica.get_partition().join_pool(replicated_stores_);
+  replica.get_partition().set_widening_allowance(widening_.get_allowance());
+}
+
+ResourceHeadroom ReplicaSet::divide_headroom(ResourceHeadroom headroom) {
+  std::optional<Epoch> applied_epoch;
+  for (const auto& [partition, replica] : replicas_) {
+    const Epoch epoch = replica->get_applied_epoch();
+    if (replica->is_serving()) applied_epoch = std::min(applied_epoch.value_or(epoch), epoch);
+  }
+  widening_.divide_headroom(headroom, applied_epoch);
+  return headroom;
 }
 
 ReplicaPtr ReplicaSet::create_empty_replica(PartitionId partition, WalPosition wal_position) const {

@@ -10,6 +10,7 @@
 #include "storage/replica.h"
 #include "storage/shared_replicas.h"
 #include "storage/storage_context.h"
+#include "storage/widening_policy.h"
 
 namespace epochgraph::storage {
 
@@ -25,8 +26,8 @@ class ReplicaSet {
   Replica* find_replica(PartitionId partition) const;
   // Drops the partition's previous replica, if any.
   void insert_replica(const ReplicaPtr& replica);
-  // See Partition::join_pool. For a replica that is not inserted yet.
-  void share_replicated_values(Replica& replica) const;
+  // See Partition::join_pool and set_widening_allowance. For a replica that is not inserted yet.
+  void attach_shared_state(Replica& replica) const;
   // Does not insert it.
   ReplicaPtr create_empty_replica(PartitionId partition, WalPosition wal_position) const;
   ReplicaPtr insert_empty_replica(PartitionId partition, WalPosition wal_position);
@@ -40,6 +41,10 @@ class ReplicaSet {
   void record_cluster_epochs(Epoch closed_epoch, Epoch horizon) {
     shared_.record_cluster_epochs(closed_epoch, horizon);
   }
+
+  void record_committed_epoch(Epoch epoch) { widening_.record_committed_epoch(epoch); }
+  // See WideningPolicy::divide_headroom.
+  ResourceHeadroom divide_headroom(ResourceHeadroom headroom);
 
   // Releases the replica's epochs below the cluster's horizon that no reader pins. Any thread that
   // holds the replica's write latch may call it.
@@ -79,6 +84,7 @@ class ReplicaSet {
   WorkBudget maintenance_budget_ = 0;  // Of a round with helpers.
   bool is_maintenance_posted_ = false;
   std::shared_ptr<ReplicatedStorePool> replicated_stores_ = std::make_shared<ReplicatedStorePool>();
+  WideningPolicy widening_;
   SharedReplicas shared_;
 };
 

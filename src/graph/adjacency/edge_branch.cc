@@ -2,6 +2,25 @@
 
 namespace epochgraph::graph_internal {
 
+void EdgeBranch::resize_ranges(std::size_t count) {
+  std::pmr::vector<CellRange> resized(children.size() * count, ranges.get_allocator());
+  for (std::size_t index = 0; index < children.size(); ++index) {
+    for (std::size_t offset = 0; offset < count; ++offset)
+      resized[index * count + offset] = get_range_at(index, offset);
+  }
+  ranges = std::move(resized);
+  omits_ranges |= count < range_count;
+  range_count = static_cast<std::uint16_t>(count);
+}
+
+void EdgeBranch::include_ranges(std::size_t index, const EdgeBranch& other,
+                                std::size_t other_index) {
+  reserve_ranges(other.range_count);
+  omits_ranges |= other.omits_ranges;
+  for (std::size_t offset = 0; offset < range_count; ++offset)
+    get_ranges(index)[offset].include_range(other.get_range_at(other_index, offset));
+}
+
 void EdgeBranch::add_to_totals(std::size_t index, std::span<const std::int64_t> addend) {
   if (addend.size() > total_count) {
     std::pmr::vector<std::int64_t> widened(children.size() * addend.size(), totals.get_allocator());

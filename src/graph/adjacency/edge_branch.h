@@ -68,8 +68,11 @@ struct EdgeBranch {
   }
 
   CellRange get_range(std::size_t index, std::size_t column) const {
-    const std::size_t offset = get_range_offset(column);
-    return offset < range_count ? ranges[index * range_count + offset] : CellRange{};
+    return get_range_at(index, get_range_offset(column));
+  }
+  CellRange get_range_at(std::size_t index, std::size_t offset) const {
+    if (offset < range_count) return ranges[index * range_count + offset];
+    return omits_ranges ? CellRange{kMinCell, kMaxCell} : CellRange{};
   }
 
   bool may_have_nulls(std::size_t column) const {
@@ -87,32 +90,25 @@ struct EdgeBranch {
     non_null_columns &= non_null_bits;
   }
 
+  // Does nothing if `omits_ranges`.
   void reserve_ranges(std::size_t count) {
-    if (count <= range_count) return;
-    std::pmr::vector<CellRange> widened(children.size() * count, ranges.get_allocator());
-    for (std::size_t index = 0; index < children.size(); ++index) {
-      std::ranges::copy(get_ranges(index), widened.data() + index * count);
-    }
-    ranges = std::move(widened);
-    range_count = static_cast<std::uint16_t>(count);
+    if (count > range_count && !omits_ranges) resize_ranges(count);
   }
+  // Sets `range_count`. A lower one sets `omits_ranges`.
+  void resize_ranges(std::size_t count);
 
   void include_row(std::size_t index, RowSpan row) {
     reserve_ranges(get_range_offset(row.size()));
     const std::span<CellRange> child_ranges = get_ranges(index);
     child_ranges[0].include_cell(row[kEdgeIdColumn]);
     include_nulls(row.size(), [&](std::size_t column) { return row[column].is_null; });
-    for (std::size_t column = kLeadingColumnCount; column < row.size(); ++column) {
-      child_ranges[get_range_offset(column)].include_cell(row[column]);
-    }
+    const std::size_t count = std::min(child_ranges.size(), get_range_offset(row.size()));
+    for (std::size_t offset = 1; offset < count; ++offset)
+      child_ranges[offset].include_cell(row[kLeadingColumnCount + offset - 1]);
   }
 
-  void include_ranges(std::size_t index, std::span<const CellRange> other) {
-    reserve_ranges(other.size());
-    for (std::size_t offset = 0; offset < other.size(); ++offset) {
-      get_ranges(index)[offset].include_range(other[offset]);
-    }
-  }
+  // Includes the ranges of child `other_index` of `other`.
+  void include_ranges(std::size_t index, const EdgeBranch& other, std::size_t other_index);
 
   // Elements that the list's TotalsLayout has gained since may be missing.
   std::span<const std::int64_t> get_totals(std::size_t index) const {
@@ -149,6 +145,8 @@ struct EdgeBranch {
   // One bit per column from kLeadingColumnCount: set only if no row below, old or current, is null.
   std::uint16_t non_null_columns = 0xffff;
   std::uint16_t total_count = 0;    // Per child.
+  // The columns beyond `range_count` may have any value. Otherwise they are null in every row.
+  bool omits_ranges = false;
   ListIndex* list_index = nullptr;  // Only in a root.
   std::pmr::vector<std::int64_t>
       totals;  // Of the current rows, dead or not, if the list has totals.

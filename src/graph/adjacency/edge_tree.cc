@@ -7,6 +7,7 @@
 #include "graph/adjacency/edge_history.h"
 #include "graph/adjacency/edge_undo.h"
 #include "graph/adjacency/list_index.h"
+#include "model/edge_isolation_cost.h"
 
 namespace epochgraph::graph_internal {
 
@@ -22,6 +23,11 @@ std::size_t limit_row_count(const EdgeBlock* block, std::size_t column_count) {
 
 EdgeBranch* create_branch(Arena& arena) {
   return std::pmr::polymorphic_allocator<>(&arena).new_object<EdgeBranch>(arena);
+}
+
+bool try_grow(WideningAllowance* allowance, std::size_t paid_bytes, std::size_t new_bytes) {
+  return new_bytes <= paid_bytes || allowance == nullptr ||
+         allowance->try_take_bytes(new_bytes - paid_bytes);
 }
 
 bool is_indexed_block(EdgeTree tree) {
@@ -154,7 +160,11 @@ void EdgeTreeEditor::add_to_totals(std::span<const std::int64_t> addend) {
 void EdgeTreeEditor::write_row(const RowWrite& write, RowSpan row, UndoChain undo,
                                EdgeHistoryEditor* history, RowBuffer& scratch) {
   column_count_ = row.size();
-  const auto [index, is_insert, is_above_undo_keys, time_column] = write;
+  const auto [index, is_insert, is_above_undo_keys, time_column, allowance] = write;
+  for (const Step& step : path_) {
+    if (step.branch->range_count < EdgeBranch::get_range_offset(row.size())) [[unlikely]]
+      widen_ranges(*step.branch, allowance);
+  }
   EdgeBlock* block = get_block();
   const std::size_t row_count =
       (block != nullptr ? block->get_row_count() : 0) + (is_insert ? 1 : 0);
@@ -171,43 +181,89 @@ void EdgeTreeEditor::write_row(const RowWrite& write, RowSpan row, UndoChain und
     return append_block(EdgeBlock::create_block(scratch, 0, 1, arena_));
   }
   for (const Step& step : path_) step.branch->include_row(step.index, row);
-  if (block != nullptr && !is_overfull && time_column <= block->get_time_column() &&
-      block->can_encode(row)) {
-    if (is_insert) {
-      block = EdgeBlock::insert_row(block, index, row, arena_);
-    } else {
-      block->encode_row(index, row);
-    }
+  if (block == nullptr || is_overfull || time_column > block->get_time_column() ||
+      !block->can_encode(row)) {
+    const std::size_t split_index = is_append ? index : is_overfull ? row_count / 2 : row_count;
+    return rebuild_block(write, row, split_index, undo, history, scratch);
+  }
+  if (is_insert) {
+    block = EdgeBlock::insert_row(block, index, row, arena_);
   } else {
-    scratch.reset_rows(row.size(), time_column);
-    if (block != nullptr) {
-      block->append_rows_to(scratch);
-      EdgeBlock::free_block(block, arena_);
-    }
-    is_insert ? scratch.insert_row(index, row) : scratch.set_row(index, row);
-    if (is_overfull) {
-      const bool has_undo_record = row[kInsertEpochColumn].is_null;
-      const std::size_t split_index = is_append ? index : row_count / 2;
-      if (history == nullptr) return split_block(scratch, split_index, {});
-      return split_block(
-          scratch, split_index,
-          history->split_chain(undo, {get_begin_key(), get_end_key()}, scratch.get_key(split_index),
-                               is_append && has_undo_record));
-    }
-    block = EdgeBlock::create_block(scratch, 0, row_count, arena_);
+    block->encode_row(index, row);
   }
   block->undo = undo;
   replace_block(block);
 }
 
-void EdgeTreeEditor::split_block(const RowBuffer& rows, std::size_t split_index,
-                                 const std::array<UndoChain, 2>& chains) {
-  const std::array blocks{EdgeBlock::create_block(rows, 0, split_index, arena_),
-                          EdgeBlock::create_block(rows, split_index, rows.get_row_count(), arena_)};
-  blocks[0]->undo = chains[0];
-  blocks[1]->undo = chains[1];
+void EdgeTreeEditor::widen_ranges(EdgeBranch& branch, WideningAllowance* allowance) const {
+  const std::size_t count = EdgeBranch::get_range_offset(column_count_);
+  const std::size_t column_bytes = branch.children.size() * sizeof(CellRange);
+  if (try_grow(allowance, column_bytes * branch.range_count, column_bytes * count)) {
+    branch.resize_ranges(count);
+  } else {
+    branch.omits_ranges = true;
+  }
+}
+
+void EdgeTreeEditor::rebuild_block(const RowWrite& write, RowSpan row, std::size_t split_index,
+                                   UndoChain undo, EdgeHistoryEditor* history, RowBuffer& scratch) {
+  std::size_t paid_bytes = compute_isolation_block_bytes(row.size() - kLeadingColumnCount);
+  scratch.reset_rows(row.size(), write.time_column);
+  if (EdgeBlock* block = get_block()) {
+    paid_bytes += block->get_size();
+    block->append_rows_to(scratch);
+    EdgeBlock::free_block(block, arena_);
+  }
+  write.is_insert ? scratch.insert_row(write.index, row) : scratch.set_row(write.index, row);
+  const std::size_t row_count = scratch.get_row_count();
+  EdgeBlock* first = EdgeBlock::create_block(scratch, 0, split_index, arena_);
+  EdgeBlock* second = split_index < row_count
+                          ? EdgeBlock::create_block(scratch, split_index, row_count, arena_)
+                          : nullptr;
+  const std::size_t new_bytes = first->get_size() + (second != nullptr ? second->get_size() : 0);
+  if (row_count > 1 && !try_grow(write.allowance, paid_bytes, new_bytes)) {
+    EdgeBlock::free_block(first, arena_);
+    if (second != nullptr) EdgeBlock::free_block(second, arena_);
+    isolate_row(scratch, write.index, undo, history);
+  } else if (second != nullptr) {
+    const bool is_append = split_index == write.index && split_index + 1 == row_count;
+    const bool has_undo_record = row[kInsertEpochColumn].is_null;
+    split_block({first, second}, undo, history, is_append && has_undo_record);
+  } else {
+    first->undo = undo;
+    replace_block(first);
+  }
+}
+
+void EdgeTreeEditor::isolate_row(const RowBuffer& rows, std::size_t index, UndoChain undo,
+                                 EdgeHistoryEditor* history) {
+  const auto split_rows = [&](EdgeTreeEditor& editor, std::size_t split_index, std::size_t end) {
+    editor.column_count_ = column_count_;
+    editor.is_isolating_ = true;
+    editor.split_block({EdgeBlock::create_block(rows, 0, split_index, arena_),
+                        EdgeBlock::create_block(rows, split_index, end, arena_)},
+                       undo, history);
+  };
+  if (index + 1 == rows.get_row_count()) return split_rows(*this, index, index + 1);
+  split_rows(*this, index + 1, rows.get_row_count());
+  if (index == 0) return;
+  EdgeTreeEditor editor(root_, rows.get_key(index), arena_, log_);
+  undo = editor.get_block()->undo;
+  EdgeBlock::free_block(editor.get_block(), arena_);
+  split_rows(editor, index, index + 1);
+}
+
+void EdgeTreeEditor::split_block(const std::array<EdgeBlock*, 2>& blocks, UndoChain undo,
+                                 EdgeHistoryEditor* history, bool is_append) {
+  const EdgeKey split_key = blocks[1]->get_key(0);
+  if (history != nullptr) {
+    const std::array chains =
+        history->split_chain(undo, {get_begin_key(), get_end_key()}, split_key, is_append);
+    blocks[0]->undo = chains[0];
+    blocks[1]->undo = chains[1];
+  }
   replace_block(blocks[0]);
-  insert_sibling(path_.size(), rows.get_key(split_index), EdgeTree(blocks[1]));
+  insert_sibling(path_.size(), split_key, EdgeTree(blocks[1]));
 }
 
 void EdgeTreeEditor::append_block(EdgeBlock* block) {
@@ -229,6 +285,11 @@ void EdgeTreeEditor::insert_sibling(std::size_t depth, const EdgeKey& first_key,
     parent = path_[depth - 1];
   }
   EdgeBranch& branch = *parent.branch;
+  if (is_isolating_ && EdgeBranch::get_range_offset(column_count_) > kMaxIsolationRangeCount) {
+    if (depth == 0 || branch.range_count > kMaxIsolationRangeCount)
+      branch.resize_ranges(kMaxIsolationRangeCount);
+    branch.omits_ranges = true;
+  }
   branch.insert_child(parent.index + 1, {first_key, sibling});
   if (is_indexed_block(branch.children[parent.index].tree) || is_indexed_block(sibling)) {
     inherit_ranges(branch, parent.index, depth > 0);
@@ -241,7 +302,7 @@ void EdgeTreeEditor::insert_sibling(std::size_t depth, const EdgeKey& first_key,
     branch.compute_totals(parent.index + 1, index->get_totals()->layout);
   }
   for (std::size_t level = 0; level + 1 < depth; ++level) {
-    path_[level].branch->include_ranges(path_[level].index, branch.get_ranges(parent.index + 1));
+    path_[level].branch->include_ranges(path_[level].index, branch, parent.index + 1);
     path_[level].branch->non_null_columns &= branch.non_null_columns;
   }
   if (branch.children.size() < kMaxChildCount) return;
@@ -251,7 +312,7 @@ void EdgeTreeEditor::insert_sibling(std::size_t depth, const EdgeKey& first_key,
   constexpr std::size_t kSplitIndex = kMaxChildCount / 2;
   for (std::size_t index = kSplitIndex; index < kMaxChildCount; ++index) {
     upper_half.insert_child(index - kSplitIndex, branch.children[index]);
-    upper_half.include_ranges(index - kSplitIndex, branch.get_ranges(index));
+    upper_half.include_ranges(index - kSplitIndex, branch, index);
     upper_half.add_to_totals(index - kSplitIndex, branch.get_totals(index));
   }
   branch.erase_children(kSplitIndex, kMaxChildCount);
@@ -269,7 +330,7 @@ void EdgeTreeEditor::inherit_ranges(EdgeBranch& branch, std::size_t index, bool 
     std::ranges::fill(branch.get_ranges(index), CellRange{kMinCell, kMaxCell});
     branch.non_null_columns = 0;
   }
-  branch.include_ranges(index + 1, branch.get_ranges(index));
+  branch.include_ranges(index + 1, branch, index);
 }
 
 void EdgeTreeEditor::compute_ranges(EdgeBranch& branch, std::size_t index) {
@@ -279,7 +340,7 @@ void EdgeTreeEditor::compute_ranges(EdgeBranch& branch, std::size_t index) {
     EdgeBranch& child = *tree.get_branch();
     branch.non_null_columns &= child.non_null_columns;
     for (std::size_t child_index = 0; child_index < child.children.size(); ++child_index) {
-      branch.include_ranges(index, child.get_ranges(child_index));
+      branch.include_ranges(index, child, child_index);
     }
     return;
   }
@@ -288,9 +349,9 @@ void EdgeTreeEditor::compute_ranges(EdgeBranch& branch, std::size_t index) {
   branch.include_nulls(block.get_column_count(),
                        [&](std::size_t column) { return block.may_have_nulls(column); });
   for (std::size_t column = 0; column < block.get_column_count(); ++column) {
-    if (!EdgeBranch::has_range(column)) continue;
-    branch.get_ranges(index)[EdgeBranch::get_range_offset(column)].include_range(
-        block.compute_range(column));
+    const std::size_t offset = EdgeBranch::get_range_offset(column);
+    if (EdgeBranch::has_range(column) && offset < branch.range_count)
+      branch.get_ranges(index)[offset].include_range(block.compute_range(column));
   }
   if (block.undo.has_old_rows == 0 || block.undo.is_indexed != 0) return;
   EdgeRow row;
@@ -319,7 +380,7 @@ void EdgeTreeEditor::remove_block() {
   std::pmr::polymorphic_allocator<>(&arena_).delete_object(branch);
 }
 
-void EdgeTreeEditor::merge_block(RowBuffer& scratch) {
+void EdgeTreeEditor::merge_block(RowBuffer& scratch, WideningAllowance* allowance) {
   if (path_.empty() || path_.back().index == 0) return;
   const auto [branch, index] = path_.back();
   EdgeTree& predecessor = branch->children[index - 1].tree;
@@ -338,10 +399,23 @@ void EdgeTreeEditor::merge_block(RowBuffer& scratch) {
   scratch.reset_rows(column_count);
   first->append_rows_to(scratch);
   second->append_rows_to(scratch);
+  EdgeBlock* merged = EdgeBlock::create_block(scratch, 0, row_count, arena_);
+  const std::size_t old_bytes = first->get_size() + second->get_size();
+  std::size_t new_bytes = merged->get_size();
+  // A checkpoint encodes the old rows of the chain, of unknown width, with all other rows.
+  if (undo.head >= log_.get_start() && undo.has_old_rows != 0) {
+    const std::size_t range_count = branch->omits_ranges ? kMaxPropertyCount : branch->range_count;
+    new_bytes += row_count * (kLeadingColumnCount + range_count) * sizeof(std::int64_t);
+  }
+  // A row that is far wider than its neighbors stays isolated.
+  if (allowance != nullptr &&
+      (merged->get_size() > 2 * old_bytes || !try_grow(allowance, old_bytes, new_bytes))) {
+    return EdgeBlock::free_block(merged, arena_);
+  }
   EdgeBlock::free_block(first, arena_);
-  predecessor = EdgeTree(EdgeBlock::create_block(scratch, 0, row_count, arena_));
-  predecessor.get_block()->undo = undo;
-  branch->include_ranges(index - 1, branch->get_ranges(index));
+  merged->undo = undo;
+  predecessor = EdgeTree(merged);
+  branch->include_ranges(index - 1, *branch, index);
   branch->add_to_totals(index - 1, branch->get_totals(index));
   remove_block();
 }

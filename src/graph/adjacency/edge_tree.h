@@ -13,6 +13,7 @@
 #include <vector>
 
 #include "graph/adjacency/edge_block.h"
+#include "graph/memory/widening_allowance.h"
 
 namespace epochgraph::graph_internal {
 
@@ -98,6 +99,9 @@ struct RowWrite {
   // No undo record has the row's key or a greater one; see EdgeIdHistory.
   bool is_above_undo_keys = false;
   std::size_t time_column = 0;  // 0 unless the row's key has a time.
+  // Pays for growth beyond compute_isolation_block_bytes. If it cannot, the row gets a block of its
+  // own, and branches omit the ranges of new columns. Null if growth is unlimited.
+  WideningAllowance* allowance = nullptr;
 };
 
 // Updates the block to which one key leads. Any update invalidates the editor, except
@@ -128,7 +132,8 @@ class EdgeTreeEditor {
   // Removes the block from the tree and frees it.
   void remove_block();
   // Absorbs the block into its predecessor if both are small and at most one has an undo chain.
-  void merge_block(RowBuffer& scratch);
+  // `allowance`, unless null, must pay for the growth.
+  void merge_block(RowBuffer& scratch, WideningAllowance* allowance = nullptr);
 
  private:
   struct Step {
@@ -137,8 +142,16 @@ class EdgeTreeEditor {
   };
 
   EdgeKey get_begin_key() const;
-  void split_block(const RowBuffer& rows, std::size_t split_index,
-                   const std::array<UndoChain, 2>& chains);
+  void widen_ranges(EdgeBranch& branch, WideningAllowance* allowance) const;
+  // The part of write_row that encodes the block again.
+  void rebuild_block(const RowWrite& write, RowSpan row, std::size_t split_index, UndoChain undo,
+                     EdgeHistoryEditor* history, RowBuffer& scratch);
+  // Replaces the freed block with blocks of the `rows` before `index`, at it, and after it.
+  void isolate_row(const RowBuffer& rows, std::size_t index, UndoChain undo,
+                   EdgeHistoryEditor* history);
+  // Replaces the freed block with `blocks`. `is_append` is as in EdgeHistoryEditor::split_chain.
+  void split_block(const std::array<EdgeBlock*, 2>& blocks, UndoChain undo,
+                   EdgeHistoryEditor* history, bool is_append = false);
   void insert_sibling(std::size_t depth, const EdgeKey& first_key, EdgeTree sibling,
                       bool is_tree_changed = true);
   EdgeTree& get_slot(std::size_t depth);
@@ -151,6 +164,7 @@ class EdgeTreeEditor {
   absl::InlinedVector<Step, 6> path_;
   EdgeTree* slot_;
   std::size_t column_count_ = 0;  // Of the row that write_row was given.
+  bool is_isolating_ = false;
 };
 
 }  // namespace epochgraph::graph_internal

@@ -110,19 +110,16 @@ void EdgeWriter::write_row(AdjacencyList& list, RowLookup& lookup, std::span<Cel
   const bool was_branched = list.tree.is_branch();
   if (was_branched) index_row(list, lookup, row);
   lookup.editor.write_row(
-      {lookup.index, is_insert, is_new_id, key.has_time() ? layout.time_column : 0}, row, undo,
+      {lookup.index, is_insert, is_new_id, key.has_time() ? layout.time_column : 0, store_.widening_allowance.get()}, row, undo,
       &history, scratch_rows_);
   if (is_insert) {
     ++list.row_count;
     ++store_.row_count;
-    if (was_branched) {
-      ListIndex::update_length(store_, lookup.node, list);
-    } else if (list.tree.is_branch()) {
-      ListIndex::index_list(store_, lookup.node, list);
-    }
+    if (was_branched) ListIndex::update_length(store_, lookup.node, list);
   } else {
     release_replaced_texts(lookup, row, undo);
   }
+  if (!was_branched && list.tree.is_branch()) ListIndex::index_list(store_, lookup.node, list);
   if (layout.ttl) {
     const Cell& cell = row[layout.get_column(layout.ttl->property)];
     if (!cell.is_null) store_.record_expiry(layout, cell.value);

@@ -44,6 +44,7 @@ void PairSet::sort_by_code(std::vector<PairSet::Entry>& entries, int code_bit_co
 }
 
 void PairSet::load_entries(std::span<const Entry> entries) {
+  const Arena::DerivedScope scope(*arena_);
   // The inserts that follow are uniformly distributed, so full blocks would all split at once.
   constexpr std::size_t kLoadedRowCount = kMaxBlockRowCount * 7 / 8;
   RowBuffer& rows = get_scratch_rows();
@@ -61,6 +62,7 @@ void PairSet::load_entries(std::span<const Entry> entries) {
 }
 
 void PairSet::change_count(const Entry& entry, std::int64_t difference) {
+  const Arena::DerivedScope scope(*arena_);
   const EdgeKey key = entry.get_key();
   EdgeTreeEditor editor(tree_, key, *arena_, *log_);
   EdgeBlock* block = editor.get_block();
@@ -78,6 +80,7 @@ void PairSet::change_count(const Entry& entry, std::int64_t difference) {
 }
 
 void PairSet::move_entries(const CellRange& codes, PairSet& target) {
+  const Arena::DerivedScope scope(*arena_);
   for (EdgeKey position{codes.min, kMinCell}; position.id <= codes.max && !tree_.is_null();) {
     EdgeTreeEditor editor(tree_, position, *arena_, *log_);
     EdgeBlock* block = editor.get_block();
@@ -94,6 +97,7 @@ void PairSet::move_entries(const CellRange& codes, PairSet& target) {
 }
 
 EdgeTree PairSet::split_at_code(std::int64_t code) {
+  const Arena::DerivedScope scope(*arena_);
   if (tree_.is_null()) return {};
   if (tree_.is_branch()) {
     // The smaller part moves, so the many entries of a frequent code do not.
@@ -155,6 +159,7 @@ void PairSet::visit_values_descending(std::int64_t code,
 }
 
 EdgeKey PairSet::sweep_block(const EdgeKey& position, bool is_obsolete) {
+  const Arena::DerivedScope scope(*arena_);
   if (tree_.is_null()) return kMaxEdgeKey;
   if (arena_->is_evacuating()) evacuate_branches(tree_, position, *arena_);
   EdgeTreeEditor editor(tree_, position, *arena_, *log_);

@@ -187,7 +187,7 @@ void Sweeper::sweep_block(const NodeRecord& record, AdjacencyList& list, WorkBud
   }
   if (block->has_insert_epochs()) block = purge_insert_epochs(block, budget);
   editor.replace_block(EdgeBlock::compact_block(block, store_.arena));
-  editor.merge_block(scratch_rows_);
+  editor.merge_block(scratch_rows_, store_.widening_allowance.get());
 }
 
 void Sweeper::purge_rows(const NodeRecord& record, AdjacencyList& list, EdgeTreeEditor& editor,

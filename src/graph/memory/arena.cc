@@ -296,6 +296,7 @@ void Arena::absorb_arena(std::shared_ptr<Arena> other) {
   large_allocations_.merge(other->large_allocations_);
   large_bytes_ += other->large_bytes_;
   used_bytes_ += other->used_bytes_;
+  derived_bytes_ += other->derived_bytes_;
   other->size_classes_ = {};
   other->owner_ = this;
   absorbed_arenas_.push_back(std::move(other));

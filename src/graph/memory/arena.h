@@ -30,6 +30,20 @@ inline void prefetch_bytes(const void* address, std::size_t size) {
 
 class Arena final : public std::pmr::memory_resource {
  public:
+  // The allocations and frees during its lifetime count as derived bytes. Scopes may nest.
+  class DerivedScope {
+   public:
+    explicit DerivedScope(Arena& arena)
+        : arena_(arena), primary_bytes_(arena.used_bytes_ - arena.derived_bytes_) {}
+    ~DerivedScope() { arena_.derived_bytes_ = arena_.used_bytes_ - primary_bytes_; }
+    DerivedScope(const DerivedScope&) = delete;
+    DerivedScope& operator=(const DerivedScope&) = delete;
+
+   private:
+    Arena& arena_;
+    const std::size_t primary_bytes_;
+  };
+
   Arena() = default;
   ~Arena() override;
   Arena(const Arena&) = delete;
@@ -69,6 +83,8 @@ class Arena final : public std::pmr::memory_resource {
   void absorb_arena(std::shared_ptr<Arena> other);
 
   std::size_t get_used_bytes() const { return used_bytes_; }
+  // The used bytes that no checkpoint holds: those of pmr containers, and of a DerivedScope.
+  std::size_t get_derived_bytes() const { return derived_bytes_; }
   std::size_t get_reserved_bytes() const;
   // The free space of the slabs that hold objects.
   std::size_t get_fragmented_bytes() const;
@@ -82,8 +98,12 @@ class Arena final : public std::pmr::memory_resource {
   };
   static constexpr std::size_t kSizeClassCount = 96;
 
-  void* do_allocate(std::size_t size, std::size_t) override { return owner_->allocate_bytes(size); }
+  void* do_allocate(std::size_t size, std::size_t) override {
+    owner_->derived_bytes_ += size;
+    return owner_->allocate_bytes(size);
+  }
   void do_deallocate(void* address, std::size_t size, std::size_t) override {
+    owner_->derived_bytes_ -= size;
     owner_->free_bytes(address, size);
   }
   bool do_is_equal(const memory_resource& other) const noexcept override {
@@ -110,6 +130,7 @@ class Arena final : public std::pmr::memory_resource {
   std::vector<char*> evacuated_slabs_;  // In decreasing order; kept until they are released.
   std::size_t large_bytes_ = 0;
   std::size_t used_bytes_ = 0;
+  std::size_t derived_bytes_ = 0;
   Arena* owner_ = this;  // Or the arena that has absorbed this one.
   std::vector<std::shared_ptr<Arena>> absorbed_arenas_;
 };

@@ -6,15 +6,15 @@
 #include "model/edge_copy.h"
 #include "model/suppression.h"
 #include "resources/resource_sampler.h"
+#include "model/edge_isolation_cost.h"
 
 namespace epochgraph {
 namespace {
 
 // The memory of src/graph, with the versions that an update leaves for one retention period.
 constexpr std::uint64_t kNodeBytes = 96;
-constexpr std::uint64_t kListBytes = 48;
 constexpr std::uint64_t kNodePropertyBytes = 16;
-// A block's descriptor of a column, or a cell of an undo record.
+// A cell of an undo record.
 constexpr std::uint64_t kColumnBytes = 12;
 constexpr std::uint64_t kUndoRecordBytes = 48;
 constexpr std::uint64_t kIndexEntryBytes = 48;
@@ -27,7 +27,6 @@ constexpr std::uint64_t kSuppressionBytes = kReplicatedValueBytes + 32;
 constexpr std::uint64_t kCopiesPerSlice = 3;
 // In a checkpoint, beyond the size of the record.
 constexpr std::uint64_t kStoredElementBytes = 16;
-constexpr std::uint64_t kStoredColumnBytes = 8;
 // In a checkpoint, beyond its text; see ReplicatedColumn::estimate_checkpoint_bytes.
 constexpr std::uint64_t kStoredReplicatedValueBytes = 28;
 
@@ -96,8 +95,11 @@ BatchCost BatchCostEstimator::estimate_cost(std::string_view records, const Cata
       if (record.operation == Operation::kDeleteEdge) {
         memory_bytes += 2 * kUndoRecordBytes;
       } else {
-        memory_bytes += 2 * (kNodeBytes + kListBytes);
-        disk_bytes += 2 * (size + kStoredElementBytes + kStoredColumnBytes * last_column);
+        // That exceeds a new node with a new list, which is the other case.
+        const std::uint64_t block_bytes = compute_isolation_block_bytes(column_count);
+        memory_bytes +=
+            2 * (kUndoRecordBytes + block_bytes + compute_isolation_branch_bytes(column_count));
+        disk_bytes += 2 * (size + block_bytes);
       }
     } else if (record.operation == Operation::kDeleteNode) {
       memory_bytes += broadcast_memory_factor_ * (kTombstoneBytes + kCopiesPerSlice * size);

@@ -326,6 +326,7 @@ void Subscription::handle_delivery(EpochDelivery& delivery) {
   if (delivery.subscription_id != link_.id) return;
 
   dependencies_.replica_set.record_cluster_epochs(delivery.closed_epoch, delivery.horizon);
+  dependencies_.replica_set.record_committed_epoch(delivery.committed_epoch);
   member_closed_epoch_ = delivery.closed_epoch;
   bool needs_sync = false;
   for (DeliveredEpoch& epoch : delivery.epochs) {

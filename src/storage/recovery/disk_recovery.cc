@@ -162,7 +162,7 @@ void DiskRecovery::load_deferred_checkpoint() {
 }
 
 void DiskRecovery::add_replica(PartitionId partition, ReplicaPtr replica) {
-  replica_set_.share_replicated_values(*replica);
+  replica_set_.attach_shared_state(*replica);
   if (has_published_replicas_) publish_replica(replica);
   replicas_[partition] = std::move(replica);
 }
@@ -255,7 +255,7 @@ void DiskRecovery::replay_on_loop() {
 void DiskRecovery::continue_replay() {
   if (!has_published_replicas_) {
     for (const auto& [partition, replica] : replicas_)
-      replica_set_.share_replicated_values(*replica);
+      replica_set_.attach_shared_state(*replica);
     if (!cursors_.empty() || !context_.memory_guard.has_room_for_indexes())
       release_optional_memory();
   }
