@@ -67,7 +67,7 @@ struct StoredBatch {
   std::string_view restored_state;  // Empty, or a StoredStreamState.
 };
 
-// Follows a version prefix. Versions 1 and 2 have the same fields.
+// Follows a version prefix. From version 4 on, a StoredSurcharge follows it.
 struct StoredEpochEntry {
   Epoch epoch;
   std::int64_t timestamp_ms = 0;
@@ -76,6 +76,11 @@ struct StoredEpochEntry {
   std::optional<StoredCatalog> catalog;
   std::vector<StoredMetadataUpdate> metadata;
   std::vector<StoredBatch> batches;
+};
+
+struct StoredSurcharge {
+  std::uint64_t memory_bytes = 0;
+  std::uint64_t disk_bytes = 0;
 };
 
 // The replicated state is a version prefix, which equals that of `catalog`, then this header, the

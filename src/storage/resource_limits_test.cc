@@ -278,6 +278,23 @@ TEST_F(ReplicatedIndexDiskTest, FastLoadLeavesRoomForTheCheckpoints) {
   expect_recovery_after_deletes();
 }
 
+TEST_F(ReplicatedIndexDiskTest, NewLeaderChargesTheBacklogOfEarlierTerms) {
+  declare_note(true);
+  set_free_space(kReplicas, 32 * kMebibyte);
+  for (const ServerId id : {kReplicas[0], kReplicas[1]}) get_machine(id).kill_process();
+  cluster_->run_for(3s);
+  ASSERT_THAT(add_nodes_until_throttled(), HasSubstr("is low on disk space"));
+  const std::int64_t admitted_count = node_count_;
+  const ServerId leader = cluster_->wait_for_leader();
+  cluster_->cut_power(leader);
+  cluster_->wait_for_leader();
+  ASSERT_TRUE(cluster_->start_sequencer(leader));
+  EXPECT_THAT(add_nodes_until_throttled(), HasSubstr("is low on disk space"));
+  ASSERT_LE(node_count_, admitted_count + kBatchEventCount);
+  for (const ServerId id : {kReplicas[0], kReplicas[1]}) restart_storage(id);
+  expect_recovery_after_deletes();
+}
+
 TEST_F(ReplicatedIndexDiskTest, PromotionLeavesRoomForTheCheckpoints) {
   declare_note(false);
   note_.resize(10'000, 'x');

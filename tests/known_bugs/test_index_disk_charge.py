@@ -1,6 +1,5 @@
 """Open bugs of the disk charge of replicated indexes."""
 
-import signal
 import time
 from pathlib import Path
 from typing import Iterator
@@ -16,7 +15,7 @@ INDEXED_SCHEMA = {"nodes": {"A": LABEL | {"index": ["note"]}}}
 
 
 class WrongChargeError(Exception):
-    """The leader has admitted more than fits, or has delayed a page that fits."""
+    """The leader has delayed a page that fits."""
 
 
 @pytest.fixture
@@ -31,30 +30,6 @@ def cluster(tmp_path: Path) -> Iterator[Cluster]:
         cluster.wait_until_healthy()
         time.sleep(3)  # Several reports of the disks' free space.
         yield cluster
-
-
-@pytest.mark.xfail(strict=True, raises=WrongChargeError, reason="CRASH-78")
-def test_new_leader_charges_the_backlog_to_the_disks(cluster: Cluster) -> None:
-    client = cluster.create_client()
-    client.put_schema(INDEXED_SCHEMA)
-    paused_ids = [node["id"] for node in cluster.get_nodes("storage")[:2]]
-    cluster.signal_nodes(paused_ids, signal.SIGSTOP)
-
-    def load_until_throttled(first_seq: int) -> int:
-        for seq in range(first_seq, 100_000, 100):
-            events = [upsert_node(("A", seq + i), note=f"{seq + i:0128}") for i in range(100)]
-            reply = client.post_events("s", events, seq, wait="accepted", timeout_ms=10_000)
-            if reply.error_code:
-                break
-        assert "disk" in str(reply.body), reply.body
-        return seq
-
-    refused_seq = load_until_throttled(1)
-    cluster.signal_nodes([cluster.get_leader_id()], signal.SIGKILL)
-    next_refused_seq = load_until_throttled(refused_seq)
-    cluster.signal_nodes(paused_ids, signal.SIGKILL)
-    if next_refused_seq > refused_seq * 3 // 2:
-        raise WrongChargeError(f"throttled at seq {refused_seq}, and then at {next_refused_seq}")
 
 
 @pytest.mark.xfail(strict=True, raises=WrongChargeError, reason="PROMISE-121")

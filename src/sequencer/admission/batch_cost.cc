@@ -129,14 +129,14 @@ BatchCost BatchCostEstimator::estimate_cost(std::string_view records, const Cata
           std::max(log_bytes, disk_bytes / kWalBytesPerLogByte)};
 }
 
-void CostLedger::record_batch(std::uint64_t offset, const BatchCost& cost) {
-  if (cost.memory_bytes == cost.log_bytes && cost.disk_bytes == cost.log_bytes) return;
+void CostLedger::record_surcharge(std::uint64_t offset, const Surcharge& surcharge) {
+  if (surcharge.memory_bytes == 0 && surcharge.disk_bytes == 0) return;
   if (entries_.empty() || entries_.back().offset < offset) entries_.push_back({offset, total_});
-  total_.memory_bytes += cost.memory_bytes - cost.log_bytes;
-  total_.disk_bytes += cost.disk_bytes - cost.log_bytes;
+  total_.memory_bytes += surcharge.memory_bytes;
+  total_.disk_bytes += surcharge.disk_bytes;
 }
 
-BatchCost CostLedger::compute_surcharge(std::uint64_t offset) const {
+Surcharge CostLedger::compute_surcharge(std::uint64_t offset) const {
   const auto first = std::ranges::lower_bound(entries_, offset, {}, &Entry::offset);
   if (first == entries_.end()) return {};
   return {.memory_bytes = total_.memory_bytes - first->preceding_total.memory_bytes,

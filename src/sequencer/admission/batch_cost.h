@@ -13,6 +13,7 @@
 
 #include "model/catalog.h"
 #include "resources/resource_headroom.h"
+#include "sequencer/log/epoch_entry.h"
 
 namespace epochgraph {
 
@@ -22,6 +23,8 @@ struct BatchCost {
     return log_bytes < room.log_bytes && memory_bytes < room.memory_bytes &&
            disk_bytes < room.disk_bytes;
   }
+
+  Surcharge get_surcharge() const { return {memory_bytes - log_bytes, disk_bytes - log_bytes}; }
 
   std::uint64_t log_bytes = 0;  // On a sequencer.
   // On a storage server; each is at least `log_bytes`.
@@ -58,24 +61,24 @@ class BatchCostEstimator {
   std::vector<std::uint64_t> index_counts_;  // By LabelId.
 };
 
-// The costs beyond their size of the batches that this leader has admitted.
+// The surcharges of the batches in the log and in the open epoch.
 class CostLedger {
  public:
-  // `offset` is that of the start of the batch's epoch.
-  void record_batch(std::uint64_t offset, const BatchCost& cost);
-  // Of the batches at or after `offset`. Its log_bytes is 0.
-  BatchCost compute_surcharge(std::uint64_t offset) const;
+  // `offset` is that of the start of the epoch.
+  void record_surcharge(std::uint64_t offset, const Surcharge& surcharge);
+  // Of the batches at or after `offset`.
+  Surcharge compute_surcharge(std::uint64_t offset) const;
   // Forgets the batches before `offset`.
   void trim_to(std::uint64_t offset);
 
  private:
   struct Entry {
     std::uint64_t offset = 0;
-    BatchCost preceding_total;
+    Surcharge preceding_total;
   };
 
   std::deque<Entry> entries_;
-  BatchCost total_;
+  Surcharge total_;
 };
 
 }  // namespace epochgraph

@@ -11,7 +11,7 @@ struct ServerHeadroom {
   ServerId server;
   std::uint64_t base_offset = 0;
   ResourceHeadroom resources;
-  BatchCost surcharge;  // Of the batches after `base_offset`.
+  Surcharge surcharge;  // Of the batches after `base_offset`.
 };
 
 // The live replicas of a partition, or the live voters.

@@ -96,14 +96,25 @@ IngestLimits Throttle::compute_limits(const EpochHistory& history, std::span<con
                            last.end_offset, end_offset,
                            static_cast<double>(recent_bytes) * 1000 / kRecentRateIntervalMs};
   IngestLimits limits{compute_limit(loads, offsets, now)};
+  if (!std::exchange(has_earlier_surcharges_, true)) load_earlier_surcharges(history);
   ledger_.trim_to(offsets.first);
   apply_resource_limits(history, voters, progress, ledger_, now, limits);
   return limits;
 }
 
+void Throttle::load_earlier_surcharges(const EpochHistory& history) {
+  for (raft::LogIndex index = history.get_first_index(); index < history.get_last_index(); ++index) {
+    ledger_.record_surcharge(history.get_record(index).end_offset,
+                             history.get_record(index + 1).surcharge);
+  }
+}
+
 void Throttle::charge_batch(std::uint64_t epoch_offset, const BatchCost& cost,
                             IngestLimits& limits) {
-  ledger_.record_batch(epoch_offset, cost);
+  const Surcharge surcharge = cost.get_surcharge();
+  ledger_.record_surcharge(epoch_offset, surcharge);
+  epoch_surcharge_.memory_bytes += surcharge.memory_bytes;
+  epoch_surcharge_.disk_bytes += surcharge.disk_bytes;
   limits.growth_costs.charge_surcharge(cost);
   limits.any_batch_costs.charge_surcharge(cost);
 }

@@ -11,6 +11,7 @@
 #include <cstdint>
 #include <span>
 #include <string>
+#include <utility>
 #include <vector>
 
 #include "base/ids.h"
@@ -90,12 +91,15 @@ class Throttle {
   // `settings` outlives the throttle.
   explicit Throttle(const SequencerSettings& settings) : settings_(settings) {}
 
-  // `end_offset` includes the uncommitted entries and the open epoch.
+  // `end_offset` includes the uncommitted entries and the open epoch. Requires that `history` has
+  // all entries of earlier terms.
   IngestLimits compute_limits(const EpochHistory& history, std::span<const ServerId> voters,
                               const ProgressTable& progress, std::uint64_t end_offset,
                               MonotonicTime now);
   // Lowers `limits` by the surcharge of a batch in the epoch that starts at `epoch_offset`.
   void charge_batch(std::uint64_t epoch_offset, const BatchCost& cost, IngestLimits& limits);
+  // The sum over the calls of charge_batch since the last call, for the epoch's entry.
+  Surcharge take_epoch_surcharge() { return std::exchange(epoch_surcharge_, {}); }
   // The limit without memory and disk space. `loads` is indexed by PartitionId.
   IngestLimit compute_limit(std::span<const PartitionLoad> loads, const LogOffsets& log,
                             MonotonicTime now);
@@ -110,12 +114,15 @@ class Throttle {
     int advance_count = 0;              // Of durable_offset, since sample_time.
   };
 
+  void load_earlier_surcharges(const EpochHistory& history);
   std::uint64_t update_window(Window& window, const PartitionLoad& load, std::uint64_t end_offset,
                               MonotonicTime now) const;
 
   const SequencerSettings& settings_;
   std::vector<Window> windows_;
   CostLedger ledger_;
+  bool has_earlier_surcharges_ = false;
+  Surcharge epoch_surcharge_;
 };
 
 }  // namespace epochgraph

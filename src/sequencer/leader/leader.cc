@@ -365,6 +365,7 @@ bool Leader::seal_epoch(MonotonicTime now) {
         {batch.stream, batch.kind, batch.last_position, batch.records, batch.restored_state});
   }
   if (is_ready()) admit_pages(entry);
+  entry.surcharge = throttle_.take_epoch_surcharge();
   std::string payload;
   payload.reserve(tail_.open.byte_count + 2 * kBatchHeaderBytes);
   ByteWriter writer(payload);

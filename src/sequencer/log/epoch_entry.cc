@@ -5,16 +5,32 @@
 
 namespace epochgraph {
 
+using format::convert_fields;
+
 void EpochEntry::encode(ByteWriter& writer, ClusterVersion cluster_version) const {
-  format::write_format_version(writer, format::select_replicated_format(cluster_version));
-  encode_value(writer, format::convert_fields<format::StoredEpochEntry>(*this));
+  const format::FormatVersion version = format::select_replicated_format(cluster_version);
+  format::write_format_version(writer, version);
+  encode_value(writer, format::StoredEpochEntry{
+                           epoch, timestamp, closed_epoch, horizon,
+                           convert_fields<std::optional<format::StoredCatalog>>(catalog),
+                           convert_fields<std::vector<format::StoredMetadataUpdate>>(metadata),
+                           convert_fields<std::vector<format::StoredBatch>>(batches)});
+  if (version >= kFourthClusterVersion)
+    encode_value(writer, convert_fields<format::StoredSurcharge>(surcharge));
 }
 
 void EpochEntry::decode(ByteReader& reader) {
-  format::read_format_version(reader, format::kNewestReplicatedFormat);
+  const format::FormatVersion version =
+      format::read_format_version(reader, format::kNewestReplicatedFormat);
   format::StoredEpochEntry stored;
   decode_value(reader, stored);
-  *this = format::convert_fields<EpochEntry>(stored);
+  format::StoredSurcharge stored_surcharge;
+  if (version >= kFourthClusterVersion) decode_value(reader, stored_surcharge);
+  *this = {stored.epoch, stored.timestamp_ms, stored.closed_epoch, stored.horizon,
+           convert_fields<std::optional<Catalog>>(stored.catalog),
+           convert_fields<std::vector<MetadataUpdate>>(stored.metadata),
+           convert_fields<std::vector<LoggedBatch>>(stored.batches),
+           convert_fields<Surcharge>(stored_surcharge)};
 }
 
 }  // namespace epochgraph

@@ -22,6 +22,12 @@ struct LoggedBatch {
   std::string_view restored_state;  // Normally empty. Otherwise it replaces the StreamState.
 };
 
+// What the leader has charged some batches beyond their size; see BatchCost.
+struct Surcharge {
+  std::uint64_t memory_bytes = 0;
+  std::uint64_t disk_bytes = 0;
+};
+
 struct EpochEntry {
   Epoch epoch;
   TimestampMs timestamp = 0;
@@ -30,6 +36,7 @@ struct EpochEntry {
   std::optional<Catalog> catalog;
   std::vector<MetadataUpdate> metadata;
   std::vector<LoggedBatch> batches;
+  Surcharge surcharge;  // Stored from kFourthClusterVersion on.
 
   // As a format::StoredEpochEntry, in the newest version that `cluster_version` allows.
   void encode(ByteWriter& writer, ClusterVersion cluster_version = kNewestClusterVersion) const;

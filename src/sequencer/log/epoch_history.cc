@@ -118,6 +118,7 @@ Status EpochHistory::apply_entry(std::string_view payload, MonotonicTime now) {
   records_.push_back({state_.position, state_.timestamp, state_.catalog, has_records,
                       list_positions(positions), std::move(entry->metadata),
                       records_.back().end_offset + payload.size(), now});
+  records_.back().surcharge = entry->surcharge;
   records_.back().stream_ends = list_stream_ends(*entry, records_.back().positions, state_);
   const std::uint64_t end_offset = records_.back().end_offset;
   if (previous_timestamp / trim_interval_ms_ != state_.timestamp / trim_interval_ms_ ||

@@ -30,6 +30,7 @@ struct EpochRecord {
   std::uint64_t end_offset = 0;
   MonotonicTime commit_time;
   std::vector<StreamEnd> stream_ends;  // For each of `positions`, while the log has the entry.
+  Surcharge surcharge;
 };
 
 struct TrimPoint {
