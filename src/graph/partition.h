@@ -20,12 +20,12 @@
 #include "graph/hubs/fragment_load.h"
 #include "graph/maintenance/maintenance_limits.h"
 #include "graph/memory/memory_region.h"
+#include "graph/memory/widening_allowance.h"
 #include "graph/nodes/replicated_store_pool.h"
 #include "graph/scan.h"
 #include "graph/snapshot.h"
 #include "model/catalog.h"
 #include "model/index_statistics.h"
-#include "graph/memory/widening_allowance.h"
 
 namespace epochgraph {
 

@@ -21,4 +21,14 @@ constexpr std::uint64_t compute_isolation_branch_bytes(std::uint64_t property_co
   return 112 + 3 * (40 + 16 * std::min(property_count + 2, kMaxIsolationRangeCount));
 }
 
+// A counter stays below 2^40, and orders its edges by time already. A wide id, such as the hash of
+// a string, probably does not.
+inline bool is_wide_id(std::int64_t id) {
+  constexpr std::uint64_t kMinWideId = std::uint64_t{1} << 40;
+  return static_cast<std::uint64_t>(id) + kMinWideId >= 2 * kMinWideId;
+}
+
+// The index by id that a list of wide ids with times gets with its first branch; only in memory.
+inline constexpr std::uint64_t kIsolationIndexBytes = 1024;
+
 }  // namespace epochgraph

@@ -292,7 +292,8 @@ TEST_F(ReplicatedIndexDiskTest, NewLeaderChargesTheBacklogOfEarlierTerms) {
   EXPECT_THAT(add_nodes_until_throttled(), HasSubstr("is low on disk space"));
   ASSERT_LE(node_count_, admitted_count + kBatchEventCount);
   for (const ServerId id : {kReplicas[0], kReplicas[1]}) restart_storage(id);
-  expect_recovery_after_deletes();
+  cluster_->run_for(5s);
+  expect_closed(submit_events(Operation::kDeleteNode, 0, node_count_));
 }
 
 TEST_F(ReplicatedIndexDiskTest, PromotionLeavesRoomForTheCheckpoints) {

@@ -184,7 +184,8 @@ class StorageServer::Components final : private StorageEvents {
       context_.disk_space = sample.disk;
       context_.checkpoint_bytes = replica_set_.estimate_checkpoint_bytes();
       reporter_.record_headroom(
-          {replica_set_.divide_headroom(compute_headroom(sample, hosting_.get_amplification(), context_.checkpoint_bytes)),
+          {replica_set_.divide_headroom(
+               compute_headroom(sample, hosting_.get_amplification(), context_.checkpoint_bytes)),
            measured_epoch.value_or(Epoch()), is_loading});
     };
   }

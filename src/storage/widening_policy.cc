@@ -6,6 +6,7 @@ namespace epochgraph::storage {
 namespace {
 
 constexpr std::uint64_t kAllowanceDivisor = 8;
+constexpr std::uint64_t kMinSurplusFactor = 4;
 
 }  // namespace
 
@@ -16,10 +17,13 @@ void WideningPolicy::divide_headroom(ResourceHeadroom& headroom,
     if (resource->limit_bytes == 0) continue;
     const std::uint64_t room_bytes =
         resource->available_bytes - std::min(resource->available_bytes, resource->reserve_bytes);
-    allowance_bytes = std::min(allowance_bytes, room_bytes / kAllowanceDivisor);
-    if (room_bytes <= resource->reserve_bytes) continue;
-    const std::uint64_t withheld_bytes =
-        2 * (room_bytes - resource->reserve_bytes) / kAllowanceDivisor;
+    const std::uint64_t surplus_bytes =
+        room_bytes - std::min(room_bytes, kMinSurplusFactor * resource->reserve_bytes);
+    allowance_bytes =
+        std::min(allowance_bytes, (std::min(room_bytes, resource->reserve_bytes) + surplus_bytes) /
+                                      kAllowanceDivisor);
+    if (surplus_bytes == 0) continue;
+    const std::uint64_t withheld_bytes = 2 * surplus_bytes / kAllowanceDivisor;
     resource->growth_log_bytes -= static_cast<std::uint64_t>(
         __uint128_t{resource->growth_log_bytes} * withheld_bytes / room_bytes);
   }

@@ -1,11 +1,11 @@
 // Divides a server's memory and disk space above their reserves between the events that the leader
 // admits and the widening of edge blocks, which the leader does not charge.
 //
-// The allowance is an eighth of the smaller room. It is renewed only once the server has applied the
-// epochs that were committed at the last renewal. So two allowances can be spent between the
-// admission of an event and its application. They come out of a quarter of the reserve, and beyond
-// that out of the reported headroom.
-// Threads: the event loop's; the allowance is for any.
+// The allowance is an eighth of the room up to one reserve, plus an eighth of the room beyond four.
+// It is renewed only once the server has applied the epochs that were committed at the last
+// renewal. So two allowances can be spent between the admission of an event and its application.
+// Their first part may overlap a quarter of the reserve, and the second is withheld from the
+// reported headroom. Threads: the event loop's; the allowance is for any.
 #pragma once
 
 #include <memory>

@@ -144,7 +144,7 @@ struct EdgeBranch {
   std::uint16_t range_count = 0;  // Per child.
   // One bit per column from kLeadingColumnCount: set only if no row below, old or current, is null.
   std::uint16_t non_null_columns = 0xffff;
-  std::uint16_t total_count = 0;    // Per child.
+  std::uint16_t total_count = 0;  // Per child.
   // The columns beyond `range_count` may have any value. Otherwise they are null in every row.
   bool omits_ranges = false;
   ListIndex* list_index = nullptr;  // Only in a root.

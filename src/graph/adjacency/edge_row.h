@@ -13,6 +13,7 @@
 #include "graph/memory/cell.h"
 #include "graph/memory/text_coder.h"
 #include "model/catalog.h"
+#include "model/edge_isolation_cost.h"
 
 namespace epochgraph::graph_internal {
 
@@ -24,13 +25,6 @@ inline constexpr std::size_t kInsertEpochColumn = 3;
 inline constexpr std::size_t kLeadingColumnCount = 4;  // Every edge type has these.
 inline constexpr std::size_t kEdgeIdTextColumn = 4;
 inline constexpr int kTimeColumnBits = 5;  // In the header of a block.
-
-// A counter stays below 2^40, and orders its edges by time already. A wide id, such as the hash of
-// a string, probably does not.
-inline bool is_wide_id(std::int64_t id) {
-  constexpr std::uint64_t kMinWideId = std::uint64_t{1} << 40;
-  return static_cast<std::uint64_t>(id) + kMinWideId >= 2 * kMinWideId;
-}
 
 inline constexpr std::int64_t kNoTime = kMinCell;
 

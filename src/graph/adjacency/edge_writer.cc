@@ -110,8 +110,9 @@ void EdgeWriter::write_row(AdjacencyList& list, RowLookup& lookup, std::span<Cel
   const bool was_branched = list.tree.is_branch();
   if (was_branched) index_row(list, lookup, row);
   lookup.editor.write_row(
-      {lookup.index, is_insert, is_new_id, key.has_time() ? layout.time_column : 0, store_.widening_allowance.get()}, row, undo,
-      &history, scratch_rows_);
+      {lookup.index, is_insert, is_new_id, key.has_time() ? layout.time_column : 0,
+       store_.widening_allowance.get()},
+      row, undo, &history, scratch_rows_);
   if (is_insert) {
     ++list.row_count;
     ++store_.row_count;

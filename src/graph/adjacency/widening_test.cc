@@ -125,7 +125,8 @@ TEST_P(WideningTest, ScatteredUpdatesTakeOnlyTheirCharge) {
     const std::uint64_t disk_charge =
         2 * records_.size() + half_count * compute_isolation_block_bytes(score_count_ + 1);
     const std::uint64_t memory_charge =
-        disk_charge + half_count * compute_isolation_branch_bytes(score_count_ + 1);
+        disk_charge + half_count * (compute_isolation_branch_bytes(score_count_ + 1) +
+                                    (is_wide_id(GetParam().first_id) ? kIsolationIndexBytes : 0));
     commit_epoch();
     EXPECT_LE(limited_.get_graph_used_bytes(), old_bytes + memory_charge);
     collect_garbage();

@@ -4,9 +4,9 @@
 #include <map>
 
 #include "model/edge_copy.h"
+#include "model/edge_isolation_cost.h"
 #include "model/suppression.h"
 #include "resources/resource_sampler.h"
-#include "model/edge_isolation_cost.h"
 
 namespace epochgraph {
 namespace {
@@ -57,6 +57,9 @@ void BatchCostEstimator::adopt_catalog(const CatalogPtr& catalog) {
   server_factor_ = std::clamp<std::uint64_t>(
       catalog->get_partition_count() / count_min_server_replicas(catalog->topology), 1,
       kGraphBytesPerLogByte / kMinAmplification);
+  timed_edge_types_.clear();
+  for (const EdgeTypeDefinition& edge_type : catalog->schema.edge_types)
+    timed_edge_types_.push_back(edge_type.find_time_property().has_value());
   index_counts_.clear();
   for (const LabelDefinition& label : catalog->schema.labels) {
     index_counts_.push_back(static_cast<std::uint64_t>(
@@ -99,6 +102,11 @@ BatchCost BatchCostEstimator::estimate_cost(std::string_view records, const Cata
         const std::uint64_t block_bytes = compute_isolation_block_bytes(column_count);
         memory_bytes +=
             2 * (kUndoRecordBytes + block_bytes + compute_isolation_branch_bytes(column_count));
+        if (record.edge_type.value < timed_edge_types_.size() &&
+            timed_edge_types_[record.edge_type.value] &&
+            (record.edge_id.type == ScalarType::kString || is_wide_id(record.edge_id.bits))) {
+          memory_bytes += 2 * kIsolationIndexBytes;
+        }
         disk_bytes += 2 * (size + block_bytes);
       }
     } else if (record.operation == Operation::kDeleteNode) {

@@ -59,6 +59,7 @@ class BatchCostEstimator {
   std::uint64_t broadcast_disk_factor_ = 1;
   std::uint64_t server_factor_ = 1;
   std::vector<std::uint64_t> index_counts_;  // By LabelId.
+  std::vector<bool> timed_edge_types_;       // By EdgeTypeId.
 };
 
 // The surcharges of the batches in the log and in the open epoch.

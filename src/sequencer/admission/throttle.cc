@@ -103,7 +103,8 @@ IngestLimits Throttle::compute_limits(const EpochHistory& history, std::span<con
 }
 
 void Throttle::load_earlier_surcharges(const EpochHistory& history) {
-  for (raft::LogIndex index = history.get_first_index(); index < history.get_last_index(); ++index) {
+  for (raft::LogIndex index = history.get_first_index(); index < history.get_last_index();
+       ++index) {
     ledger_.record_surcharge(history.get_record(index).end_offset,
                              history.get_record(index + 1).surcharge);
   }

@@ -26,7 +26,10 @@ void EpochEntry::decode(ByteReader& reader) {
   decode_value(reader, stored);
   format::StoredSurcharge stored_surcharge;
   if (version >= kFourthClusterVersion) decode_value(reader, stored_surcharge);
-  *this = {stored.epoch, stored.timestamp_ms, stored.closed_epoch, stored.horizon,
+  *this = {stored.epoch,
+           stored.timestamp_ms,
+           stored.closed_epoch,
+           stored.horizon,
            convert_fields<std::optional<Catalog>>(stored.catalog),
            convert_fields<std::vector<MetadataUpdate>>(stored.metadata),
            convert_fields<std::vector<LoggedBatch>>(stored.batches),

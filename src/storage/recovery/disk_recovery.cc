@@ -254,8 +254,7 @@ void DiskRecovery::replay_on_loop() {
 
 void DiskRecovery::continue_replay() {
   if (!has_published_replicas_) {
-    for (const auto& [partition, replica] : replicas_)
-      replica_set_.attach_shared_state(*replica);
+    for (const auto& [partition, replica] : replicas_) replica_set_.attach_shared_state(*replica);
     if (!cursors_.empty() || !context_.memory_guard.has_room_for_indexes())
       release_optional_memory();
   }

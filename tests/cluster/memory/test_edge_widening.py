@@ -3,8 +3,6 @@
 import random
 import time
 
-import pytest
-
 from harness.events import upsert_edge
 from harness.memory_limits import (
     compute_limit_bytes,
