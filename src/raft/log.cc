@@ -46,6 +46,8 @@ LogIndex Log::find_last_index(LogIndex max_index, Term max_term) const {
 }
 
 void Log::append_entry(Entry entry) {
+  GRAPH_CHECK(entry.term >= get_last_term(), "an entry of term {} follows one of term {}",
+              entry.term, get_last_term());
   const std::uint64_t end_offset = get_end_offset(get_last_index()) + entry.payload.get_size();
   cached_bytes_ += entry.payload.get_size();
   slots_.push_back({entry.term, end_offset, std::move(entry.payload)});
@@ -54,6 +56,7 @@ void Log::append_entry(Entry entry) {
 }
 
 void Log::truncate_after(LogIndex index) {
+  GRAPH_CHECK(index >= base_.index, "index {} is below the base {}", index, base_.index);
   while (get_last_index() > index) {
     drop_payload(slots_.back());
     slots_.pop_back();

@@ -120,7 +120,20 @@ RestartRecord Member::get_restart_record() const {
   return record;
 }
 
+void Member::check_indexes() const {
+  const LogIndex last_index = log_.get_last_index();
+  GRAPH_CHECK(durable_index_ <= written_index_ && written_index_ <= last_index,
+              "the durable, written and last indexes {}, {} and {} do not ascend", durable_index_,
+              written_index_, last_index);
+  GRAPH_CHECK(log_.get_base().index <= commit_index_ && commit_index_ <= last_index,
+              "commit index {} is outside [{}, {}]", commit_index_, log_.get_base().index,
+              last_index);
+  GRAPH_CHECK(log_.get_last_term() <= hard_state_.term, "the log has term {} in term {}",
+              log_.get_last_term(), hard_state_.term);
+}
+
 std::vector<OutgoingMessage> Member::take_messages() {
+  check_indexes();
   if (replicator_) replicator_->append_messages(get_leader_state(), now_, messages_);
   if (auto reply = std::exchange(follower_.pending_reply, std::nullopt)) {
     reply->header = get_header();
@@ -133,6 +146,7 @@ std::vector<OutgoingMessage> Member::take_messages() {
 }
 
 std::optional<DiskWrite> Member::take_write() {
+  check_indexes();
   const bool has_snapshot_part = follower_.snapshot_bytes.size() >= options_.max_message_bytes;
   const bool has_changes = has_snapshot_part || is_hard_state_dirty_ || unwritten_snapshot_ ||
                            written_index_ < log_.get_last_index();
@@ -160,6 +174,7 @@ std::optional<DiskWrite> Member::take_write() {
 }
 
 void Member::complete_write() {
+  GRAPH_CHECK(write_start_time_, "member {} has no write in progress", self_.member);
   write_start_time_.reset();
   durable_state_ = written_state_;
   if (!unwritten_snapshot_) durable_index_ = written_index_;
@@ -248,6 +263,7 @@ void Member::send_message(ServerId receiver, Message message) {
 }
 
 void Member::adopt_term(Term term) {
+  GRAPH_CHECK(term > hard_state_.term, "term {} does not exceed term {}", term, hard_state_.term);
   hard_state_.term = term;
   hard_state_.voted_for.reset();
   is_hard_state_dirty_ = true;
@@ -278,7 +294,10 @@ void Member::advance_commit_index() {
       })) {
     members_.ignores_failure_domains = false;
   }
-  commit_index_ = get_replicator().compute_commit_index(get_leader_state());
+  const LogIndex index = get_replicator().compute_commit_index(get_leader_state());
+  GRAPH_CHECK(index >= commit_index_, "the commit index decreases from {} to {}", commit_index_,
+              index);
+  commit_index_ = index;
   if (commit_index_ >= get_replicator().get_first_index()) is_trusted_ = false;
   check_rejoin();
 }

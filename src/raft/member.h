@@ -181,6 +181,7 @@ class Member {
   };
 
   // member.cc
+  void check_indexes() const;
   MessageHeader get_header() const { return {hard_state_.term, self_.nonce, is_recovering_}; }
   bool has_lost_log() const { return lost_log_members_.contains(self_.member); }
   LeaderState get_leader_state() const;

@@ -19,12 +19,19 @@ Replica::Replica(std::unique_ptr<Partition> partition, const RetainedEpoch& star
 }
 
 void Replica::publish_progress() {
+  const Epoch durable_epoch = get_durable_epoch();
+  GRAPH_CHECK(checkpoint_.position.epoch <= restart_epoch_ && restart_epoch_ <= durable_epoch &&
+                  durable_epoch <= get_applied_epoch(),
+              "the checkpoint, restart, durable and applied epochs {}, {}, {} and {} do not ascend",
+              checkpoint_.position.epoch, restart_epoch_, durable_epoch, get_applied_epoch());
   // An unchanged value stays in the readers' caches.
   const auto publish_epoch = [](std::atomic<Epoch>& published, Epoch epoch) {
-    if (published.load() != epoch) published = epoch;
+    const Epoch previous = published.load();
+    GRAPH_CHECK(previous <= epoch, "a published epoch decreases from {} to {}", previous, epoch);
+    if (previous != epoch) published = epoch;
   };
   publish_epoch(readable_.applied_epoch, get_applied_epoch());
-  publish_epoch(readable_.durable_epoch, get_durable_epoch());
+  publish_epoch(readable_.durable_epoch, durable_epoch);
 }
 
 Epoch Replica::get_durable_epoch() const {
@@ -66,6 +73,10 @@ bool Replica::lacks_fragment(const Catalog& next_catalog) const {
 }
 
 void Replica::record_applied_epoch(const RetainedEpoch& epoch, bool has_changes) {
+  GRAPH_CHECK(epoch.position.epoch > get_applied_epoch() &&
+                  epoch.position.epoch == partition_->get_applied_epoch(),
+              "epoch {} follows epoch {}, and the partition is at epoch {}", epoch.position.epoch,
+              get_applied_epoch(), partition_->get_applied_epoch());
   if (get_applied_epoch() == Epoch()) {
     checkpoint_timestamp_ = partition_->get_latest_snapshot().get_timestamp();
   }

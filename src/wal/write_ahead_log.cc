@@ -157,6 +157,9 @@ Status WriteAheadLog::append_frame(FrameKind kind, std::uint64_t first_index,
   ++next_frame_number_;
   const std::lock_guard lock(state_mutex_);
   index_frame(segments_.back().number, *frame);
+  GRAPH_CHECK(first_index_ + locations_.size() == first_index + records.size(),
+              "the next index is {} after {} records at index {}", first_index_ + locations_.size(),
+              records.size(), first_index);
   return {};
 }
 
@@ -189,6 +192,11 @@ Status WriteAheadLog::start_segment() {
 }
 
 void WriteAheadLog::index_frame(std::uint64_t segment_number, const FrameSummary& frame) {
+  GRAPH_CHECK(segments_.back().number == segment_number, "segment {} is not the last, which is {}",
+              segment_number, segments_.back().number);
+  GRAPH_CHECK(frame.end_offset > segments_.back().byte_count,
+              "a frame ends at offset {}, within the {} valid bytes of its segment",
+              frame.end_offset, segments_.back().byte_count);
   const bool continues_log = frame.kind == FrameKind::kAppend &&
                              frame.first_index >= first_index_ &&
                              frame.first_index - first_index_ <= locations_.size();

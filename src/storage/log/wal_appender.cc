@@ -52,6 +52,9 @@ bool WalAppender::is_blocked() const {
 }
 
 void WalAppender::start_sync() {
+  GRAPH_CHECK(synced_position_.next_index + queued_records_.size() == end_position_.next_index,
+              "{} records are queued between the indexes {} and {}", queued_records_.size(),
+              synced_position_.next_index, end_position_.next_index);
   is_syncing_ = true;
   is_sync_requested_ = false;
   sync_start_time_ = context_.loop.get_time();

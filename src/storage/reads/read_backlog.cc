@@ -23,6 +23,7 @@ bool ReadBacklog::try_push_read(const AcceptedRead& read) {
 }
 
 StoredRead ReadBacklog::pop_read() {
+  GRAPH_CHECK(!is_empty(), "pop_read on an empty backlog");
   auto entry = queues_.find(turns_.front());
   while (entry->second.turn_used_work >= turn_work_) {
     entry->second.turn_used_work -= turn_work_;

@@ -47,6 +47,7 @@ bool SliceScheduler::has_capacity_for(const ReadExecution& execution) const {
 }
 
 void SliceScheduler::queue_execution(ExecutionPtr execution) {
+  GRAPH_CHECK(has_capacity_for(*execution), "the scheduler has no capacity for the execution");
   execution->detach_read();
   std::deque<ExecutionPtr>& queue = is_interactive(*execution) ? short_reads_ : long_reads_;
   queue.push_back(std::move(execution));
