@@ -14,6 +14,6 @@ a timeout of 50 ms, up to 1,011 of 29,000 replies were over 10 ms late. **Partly
 
 **What remains.** A thread that gets no CPU for longer than the margin replies late. In these runs the slowest replies took 100 to 500 ms, which no margin within 50 ms covers.
 
-**Tests.** `DeadlineUnderABacklogAllowsForLateTimers`. `tests/known_bugs/history/query_overload_late_replies.py` shows the rest, depending on the load.
+**Tests.** `DeadlineUnderABacklogAllowsForLateTimers`. `tests/known_bugs/test_late_replies.py` shows the rest, depending on the load.
 
 **Cost.** On such a gateway, a query that needs over three eighths of its timeout can fail although it would have finished.

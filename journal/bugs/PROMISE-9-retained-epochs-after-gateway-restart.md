@@ -15,7 +15,7 @@ on its own once the horizon passes it. A failure to write or read one only leave
 The files also yield to the limits on disk space and memory in docs/resource-limits.md.
 
 **Tests.** `HorizonTest` in `src/sequencer/log/epochs_test.cc`, and `tests/cluster/test_trimmed_history.py`, which fails without the second fix.
-`tests/known_bugs/history/long_retention_replaced_sequencers.py` shows the rest.
+`tests/known_bugs/test_long_retention.py` shows the rest.
 
 **Cost.** While the retention exceeds its budget, a sequencer holds one record for each retained epoch, as each gateway does, and one more copy of its state. It also stores those records,
 encodes them on its event loop at each trim, and reads them at start-up. None of that was timed.

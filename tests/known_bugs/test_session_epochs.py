@@ -1,10 +1,15 @@
 """Open bugs in the order of epochs across connections."""
 
+import contextlib
 import signal
+from pathlib import Path
 from typing import Callable
 
 import pytest
+
 from harness.client import wait_until
+from harness.markers import BugIsPresent, expect_bug
+from harness.namespace_cluster import NamespaceCluster, can_create_namespaces
 
 
 @pytest.mark.xfail(strict=True, reason="WRONG-10, WRONG-11")
@@ -15,3 +20,17 @@ def test_new_connection_reads_no_older_epoch_than_an_unclosed_one(start_cluster:
     wait_until(lambda: client.get_status()["blocking_partition"] == 0, "stalled partition")
     first_epoch = client.post_query("RETURN 1", max_staleness_ms=0).get_success_body()["epoch"]
     assert cluster.create_client().post_query("RETURN 1").body["epoch"] >= first_epoch
+
+
+@pytest.mark.skipif(not can_create_namespaces(), reason="network namespaces need root")
+@expect_bug("WRONG-11", is_race=True)
+def test_new_connection_to_a_disconnected_gateway_reads_no_older_epoch(tmp_path: Path) -> None:
+    with contextlib.ExitStack() as stack:
+        cluster = NamespaceCluster(tmp_path, stack)
+        client = cluster.create_client(0)
+        cluster.create_client(1).fetch_rows("RETURN 1")
+        with cluster.disconnect_nodes([cluster.get_nodes("gateway")[1]["id"]]):
+            first_epoch = client.append_events([{"op": "noop"}])["epoch"]
+            reply = cluster.create_client(1).post_query("RETURN 1")
+    if reply.status == 200 and reply.body["epoch"] < first_epoch:
+        raise BugIsPresent(f"epoch {reply.body['epoch']} was read after epoch {first_epoch}")
