@@ -8,6 +8,7 @@
 
 #include "base/codec.h"
 #include "cypher/functions/exact_sum.h"
+#include "cypher/functions/number_histogram.h"
 #include "cypher/functions/rational.h"
 #include "cypher/value/comparison.h"
 #include "cypher/value/duration.h"
@@ -73,14 +74,14 @@ Value compute_deviation(std::span<const Value> values, bool is_sample) {
   return Value::make_float(variance.compute_square_root());
 }
 
-Value compute_percentile(std::vector<Value> values, double percentile, bool is_continuous) {
-  if (values.empty()) return {};
+// `select_rank` returns the value at an index of the `value_count` sorted values.
+Value compute_percentile(std::uint64_t value_count, double percentile, bool is_continuous,
+                         const auto& select_rank) {
+  if (value_count == 0) return {};
   const auto select_value = [&](double rank) {
-    const auto position = values.begin() + static_cast<std::ptrdiff_t>(rank);
-    std::ranges::nth_element(values, position, is_ordered_before);
-    return *position;
+    return select_rank(static_cast<std::uint64_t>(rank));
   };
-  const auto scale = static_cast<double>(values.size() - (is_continuous ? 1 : 0));
+  const auto scale = static_cast<double>(value_count - (is_continuous ? 1 : 0));
   // The product is inexact (0.07 * 100 is above 7), so the quotient decides on which side it is.
   const double nearest_rank = std::round(percentile * scale);
   const double nearest_percentile = scale == 0 ? percentile : nearest_rank / scale;
@@ -149,6 +150,15 @@ struct AggregateState::Collection {
   std::vector<Value> values;  // In arrival order.
   absl::flat_hash_map<Value, std::size_t, ValueHash, ValueEquivalence> index;
   std::size_t byte_size = 0;
+  // Empty, or further ints and floats of a percentile. Only add_scalars starts them, which no plan
+  // of a cluster version below 4 calls for a percentile.
+  std::vector<NumberHistogram> histograms;
+
+  NumberHistogram& ensure_histogram(bool is_float) {
+    if (histograms.empty())
+      histograms = {NumberHistogram(ScalarType::kInt), NumberHistogram(ScalarType::kFloat)};
+    return histograms[is_float ? 1 : 0];
+  }
 
   // Returns the kept value that is equivalent to `value`. If there is none, the caller appends it.
   Value* register_value(const Value& value) {
@@ -185,12 +195,54 @@ bool AggregateState::keeps_values() const {
   return is_distinct_ || function_ == kCollect || is_statistic(function_);
 }
 
-void AggregateState::keep_value(const Value& value) {
-  if (is_statistic(function_) && !value.is_number()) throw_argument_error(function_, value);
+AggregateState::Collection& AggregateState::ensure_collection() {
   if (!collection_) {
     collection_.reset(new Collection());
     collection_->values.reserve(kMaxUnindexedCount);
   }
+  return *collection_;
+}
+
+void AggregateState::set_percentile(const Value& percentile) {
+  check_percentile(percentile);
+  // If the percentile differs between rows, the smallest is used, whatever their order.
+  if (operand_.is_null() || is_ordered_before(percentile, operand_)) operand_ = percentile;
+}
+
+// It reorders the collection, which changes no result.
+Value AggregateState::select_percentile() const {
+  if (!collection_) return {};
+  const auto compute_from = [&](std::uint64_t value_count, const auto& select_rank) {
+    return compute_percentile(value_count, operand_.get_number(), function_ == kPercentileCont,
+                              select_rank);
+  };
+  std::uint64_t value_count = collection_->values.size();
+  for (const NumberHistogram& histogram : collection_->histograms)
+    value_count += histogram.get_value_count();
+  struct Entry {
+    Value value;
+    std::uint64_t count;
+  };
+  std::vector<Entry> entries;
+  for (NumberHistogram& histogram : collection_->histograms) {
+    if (histogram.get_value_count() == value_count)
+      return compute_from(value_count,
+                          [&](std::uint64_t rank) { return histogram.select_value(rank); });
+    histogram.visit_entries(
+        [&](const Value& value, std::uint64_t count) { entries.push_back({value, count}); });
+  }
+  for (const Value& value : collection_->values) entries.push_back({value, 1});
+  const auto is_less = [](const Entry& left, const Entry& right) {
+    return is_ordered_before(left.value, right.value);
+  };
+  return compute_from(value_count, [&](std::uint64_t rank) {
+    return select_weighted_entry(std::span(entries), value_count, rank, is_less).value;
+  });
+}
+
+void AggregateState::keep_value(const Value& value) {
+  if (is_statistic(function_) && !value.is_number()) throw_argument_error(function_, value);
+  ensure_collection();
   if (Value* const kept = is_distinct_ ? collection_->register_value(value) : nullptr) {
     // The rows of collect() arrive in a defined order.
     if (function_ != kCollect && compare_representations(value, *kept) < 0) *kept = value;
@@ -234,15 +286,12 @@ void AggregateState::fold_value(const Value& value) {
 
 void AggregateState::add_value(const Value& value, const Value& percentile) {
   if (value.is_null() && function_ != kCountRows) return;
-  if (is_percentile(function_)) {
-    check_percentile(percentile);
-    // If the percentile differs between rows, the smallest is used, whatever their order.
-    if (operand_.is_null() || is_ordered_before(percentile, operand_)) operand_ = percentile;
-  }
+  if (is_percentile(function_)) set_percentile(percentile);
   keeps_values() ? keep_value(value) : fold_value(value);
 }
 
-void AggregateState::add_scalars(ScalarType type, std::span<const std::int64_t> values) {
+void AggregateState::add_scalars(ScalarType type, std::span<const std::int64_t> values,
+                                 const Value& percentile) {
   if (values.empty()) return;
   const bool is_sum = !is_distinct_ && (function_ == kSum || function_ == kAvg);
   if (function_ == kMin || function_ == kMax) {
@@ -263,8 +312,13 @@ void AggregateState::add_scalars(ScalarType type, std::span<const std::int64_t> 
   } else if (is_sum && type == ScalarType::kFloat) {
     count_ += std::ssize(values);
     ensure_sum().numbers.add_floats(values);
+  } else if (is_percentile(function_) && !is_distinct_ &&
+             (type == ScalarType::kInt || type == ScalarType::kFloat)) {
+    set_percentile(percentile);
+    ensure_collection().ensure_histogram(type == ScalarType::kFloat).add_values(values);
   } else {
-    for (const std::int64_t bits : values) add_value(Value::from_scalar({type, bits, {}}));
+    for (const std::int64_t bits : values)
+      add_value(Value::from_scalar({type, bits, {}}), percentile);
   }
 }
 
@@ -298,9 +352,7 @@ Value AggregateState::compute_result() const {
   const std::vector<Value>& values = collection_ ? collection_->values : no_values;
   if (function_ == kCount) return Value::make_int(count_ + std::ssize(values));
   if (function_ == kCollect) return Value::make_list(values);
-  if (is_percentile(function_)) {
-    return compute_percentile(values, operand_.get_number(), function_ == kPercentileCont);
-  }
+  if (is_percentile(function_)) return select_percentile();
   if (is_statistic(function_)) return compute_deviation(values, function_ == kStDev);
   AggregateState total(function_, false);
   for (const Value& value : values) total.fold_value(value);
@@ -311,7 +363,15 @@ void AggregateState::encode_values(ByteWriter& writer) const {
   if (function_ == kMin || function_ == kMax || is_percentile(function_)) operand_.encode(writer);
   if (keeps_values()) {
     if (function_ == kCount) writer.write_varint(count_);
-    collection_ ? encode_value(writer, collection_->values) : writer.write_varint(0);
+    if (!collection_) return writer.write_varint(0);
+    const std::vector<NumberHistogram>& histograms = collection_->histograms;
+    writer.write_varint(collection_->values.size() + histograms.size());
+    for (const Value& value : collection_->values) value.encode(writer);
+    // A boolean, which is no value of a percentile, announces a histogram: true for floats.
+    for (const NumberHistogram& histogram : histograms) {
+      Value::make_bool(&histogram != histograms.data()).encode(writer);
+      histogram.encode(writer);
+    }
   } else if (function_ != kMin && function_ != kMax) {
     writer.write_varint(count_);
     writer.write_signed_varint(integer_sum_);
@@ -339,7 +399,12 @@ void AggregateState::merge_values(ByteReader& reader) {
     for (std::uint64_t index = 0; index < count && reader.is_ok(); ++index) {
       Value value;
       value.decode(reader);
-      add_value(value, operand);
+      if (is_percentile(function_) && !is_distinct_ && value.is_bool()) {
+        set_percentile(operand);
+        ensure_collection().ensure_histogram(value.get_bool()).merge_encoded(reader);
+      } else {
+        add_value(value, operand);
+      }
     }
     return;
   }
@@ -362,6 +427,8 @@ std::size_t AggregateState::measure_heap() const {
   if (collection_) {
     byte_size += sizeof(Collection) + collection_->byte_size +
                  collection_->index.capacity() * (sizeof(Value) + 1);
+    for (const NumberHistogram& histogram : collection_->histograms)
+      byte_size += histogram.get_byte_size();
   }
   return byte_size;
 }

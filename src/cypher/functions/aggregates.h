@@ -58,7 +58,8 @@ class AggregateState {
     return true;
   }
   // As add_value for each of the non-null values of `type` with these Scalar::bits. None is NaN.
-  void add_scalars(ScalarType type, std::span<const std::int64_t> values);
+  void add_scalars(ScalarType type, std::span<const std::int64_t> values,
+                   const Value& percentile = {});
   // Adds `count` values of `type` to a kCount, or numbers to a kSum or a kAvg, none of them
   // distinct. Their sum is `integer_sum`, or the exact sum of `float_terms`.
   void add_total(ScalarType type, std::uint64_t count, __int128 integer_sum,
@@ -102,6 +103,9 @@ class AggregateState {
 
   std::size_t measure_heap() const;
   bool keeps_values() const;
+  void set_percentile(const Value& percentile);
+  Collection& ensure_collection();
+  Value select_percentile() const;
   void keep_value(const Value& value);
   void fold_value(const Value& value);
   void add_integer(std::int64_t addend);

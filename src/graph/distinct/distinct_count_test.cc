@@ -182,9 +182,9 @@ void DistinctCountTest::write_random_edge() {
   const std::int64_t number = draw_below(kEdgeCount);
   if (draw_below(6) == 0)
     return write_edge(Operation::kDeleteEdge, number, number % kNeighborCount);
-  // Of up to 11 bytes, longer, too long for the dictionary, and too long for an undo record.
-  const std::string device = std::string(std::array{0, 10, 100, 300}[draw_below(4)], 'x') +
-                             std::to_string(draw_below(150));
+  // Of up to 11 bytes, longer, and too long for the dictionary.
+  const std::string device =
+      std::string(std::array{0, 10, 300}[draw_below(3)], 'x') + std::to_string(draw_below(150));
   // Many times are equal; some are in the future, and some have expired.
   const std::array values{
       Scalar::make_timestamp((timestamp_ - kTtlMs + draw_below(kTtlMs + 30'000)) / 500 * 500),
@@ -326,6 +326,28 @@ TEST_F(DistinctCountTest, WorkFollowsTheChangesAndNotTheWindow) {
       }
     }
   }
+}
+
+TEST_F(DistinctCountTest, SubtractsStringsThatTheirDeleteFrees) {
+  // The dictionary is full after 4,095 strings.
+  create_partitions(EdgeIds::kWide, 0, 1);
+  for (std::int64_t number = 0; number < 20'000; ++number) {
+    write_edge(Operation::kUpsertEdge, number, number,
+               {{kAt, Scalar::make_timestamp(timestamp_ - number)},
+                {kDevice, Scalar::make_string(std::to_string(number))}});
+  }
+  commit_epoch(0);
+  const Feature feature{.property = kDevice};
+  for (int count = 0; count < 2; ++count) run_read(feature, epoch_);
+  for (std::int64_t number = 19'000; number < 20'000; number += 2) {
+    write_edge(Operation::kDeleteEdge, number, number);
+    write_edge(Operation::kUpsertEdge, number + 1, number + 1,
+               {{kAt, Scalar::make_timestamp(timestamp_)}, {kDevice, Scalar::make_string("0")}});
+  }
+  commit_epoch(1);
+  const Read read = run_read(feature, epoch_);
+  EXPECT_EQ(read.count.result, 19'000U);
+  EXPECT_EQ(read.count.source, Source::kSlidingWindow);
 }
 
 TEST_F(DistinctCountTest, RestartedReplicaExcludesAnEdgeWithoutAScan) {

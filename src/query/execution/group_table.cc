@@ -206,12 +206,14 @@ void GroupTable::add_row(const Frame& frame) {
 void GroupTable::count_rows(const Frame& frame, std::uint64_t row_count) {
   const AggregateColumn* column = sink_->aggregates.data();
   for (AggregateState& state : states_.get_row(find_or_add_group(frame))) {
+    const Slot percentile = column->percentile;
     const Slot argument = column++->argument;
     const std::vector<Slot>& batch_slots = context_.edge_batch_slots;
     if (const auto slot = std::ranges::find(batch_slots, argument); slot != batch_slots.end()) {
       const EdgeBatch::Column& values = context_.edge_batch.columns[slot - batch_slots.begin()];
       update_state(state, [&] {
-        state.add_scalars(values.type, values.values);
+        state.add_scalars(values.type, values.values,
+                          percentile == kNoSlot ? Value() : frame[percentile]);
         state.add_total(values.type, values.total.count, values.total.integer_sum,
                         values.total.float_terms);
       });

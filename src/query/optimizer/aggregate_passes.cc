@@ -29,20 +29,51 @@ bool is_time_offset(const PlanExpression& expression) {
          operands[1].literal.is_duration();
 }
 
+// The index of the only operator before `end` that may multiply rows, if it seeks one edge id from
+// one row. Only parallel edges must differ in their ids, so it usually has one match.
+std::optional<std::size_t> find_id_seek(const Stage& stage, std::size_t end) {
+  std::optional<std::size_t> seek;
+  for (std::size_t index = 0; index < end; ++index) {
+    const OperatorAction& action = stage.operators[index].action;
+    if (std::holds_alternative<FilterOperator>(action) ||
+        std::holds_alternative<AssignOperator>(action) ||
+        std::holds_alternative<LoadNodeOperator>(action)) {
+      continue;
+    }
+    const auto is_id_equality = [](const RangePredicate& range) {
+      return range.name == "id" && range.comparison == BinaryOperator::kEqual;
+    };
+    const auto* expand = std::get_if<ExpandOperator>(&action);
+    if (expand == nullptr || !expand->has_single_input || expand->lists.size() != 1 ||
+        std::ranges::none_of(expand->ranges, is_id_equality)) {
+      return std::nullopt;
+    }
+    seek = index;
+  }
+  return seek;
+}
+
 class PassPlanner {
  public:
-  PassPlanner(QueryPlan& plan, ExpandOperator& expand, GroupSink& group,
+  PassPlanner(QueryPlan& plan, Stage& stage, std::size_t expand_index,
               const PlannerRuleSet& disabled_rules)
-      : plan_(plan), expand_(expand), group_(group), disabled_rules_(disabled_rules) {
-    if (!expand.is_target_bound) edge_slots_.insert(expand.target);
-    for (const FieldLoad& load : expand.loads) edge_slots_.insert(load.slot);
+      : plan_(plan),
+        stage_(stage),
+        expand_index_(expand_index),
+        expand_(std::get<ExpandOperator>(stage.operators[expand_index].action)),
+        group_(std::get<GroupSink>(stage.sink)),
+        disabled_rules_(disabled_rules) {
+    if (!expand_.has_single_input && is_enabled(PlannerRule::kSoleMatchCounting))
+      id_seek_ = find_id_seek(stage, expand_index);
+    if (!expand_.is_target_bound) edge_slots_.insert(expand_.target);
+    for (const FieldLoad& load : expand_.loads) edge_slots_.insert(load.slot);
   }
 
-  // `operators` are those between the expansion and the sink.
-  void plan_passes(std::span<Operator> operators) {
+  void plan_passes() {
+    const std::span<Operator> operators = std::span(stage_.operators).subspan(expand_index_ + 1);
     const auto is_edge_slot = [&](Slot slot) { return edge_slots_.contains(slot); };
-    if (!std::ranges::all_of(operators,
-                             [&](const Operator& entry) { return try_add_operator(entry); }) ||
+    if (!find_bypasses() ||
+        !std::ranges::all_of(operators, [&](Operator& entry) { return try_add_operator(entry); }) ||
         std::ranges::any_of(group_.keys, is_edge_slot) ||
         std::ranges::any_of(group_.carried, is_edge_slot) ||
         !std::ranges::all_of(group_.aggregates, [&](const AggregateColumn& column) {
@@ -55,7 +86,12 @@ class PassPlanner {
         std::ranges::none_of(passes_, [](const Pass& pass) { return pass.ranges.empty(); })) {
       passes_.emplace_back();
     }
+    for (auto& [filter, range] : id_exclusions_) {
+      filter->predicate = make_literal(Value::make_bool(true));
+      expand_.ranges.push_back(std::move(range));
+    }
     replace_loads();
+    if (group_.counts_neighbors && id_seek_) add_sole_match_test();
     replace_lists();
     for (Operator& entry : operators) {
       if (auto* assign = std::get_if<AssignOperator>(&entry.action)) {
@@ -70,16 +106,70 @@ class PassPlanner {
   struct Pass {
     std::vector<RangePredicate> ranges;
     bool counts_neighbors = false;
+    std::string distinct_property;  // Empty for the neighbors themselves.
   };
   struct Column {
     AggregateFunction function = kCount;
     FieldLoad load{.kind = Kind::kOrientation};  // The orientation is never null.
+    bool is_distinct = false;
     std::size_t pass = 0;
   };
 
-  bool try_add_operator(const Operator& entry) {
-    if (const auto* filter = std::get_if<FilterOperator>(&entry.action))
-      return is_independent(filter->predicate, edge_slots_);
+  bool is_enabled(PlannerRule rule) const { return !contains_rule(disabled_rules_, rule); }
+
+  // Returns false unless every row that skips the expansion has just set all arguments of the sink
+  // to null, as in an inline OPTIONAL MATCH.
+  bool find_bypasses() {
+    for (std::size_t index = 0; index < expand_index_; ++index) {
+      const auto* jump = std::get_if<JumpOperator>(&stage_.operators[index].action);
+      if (jump == nullptr || jump->target <= expand_index_) continue;
+      auto* assign =
+          index > 0 ? std::get_if<AssignOperator>(&stage_.operators[index - 1].action) : nullptr;
+      const auto has_null_argument = [&](const AggregateColumn& column) {
+        const auto found =
+            std::ranges::find(assign->assignments, column.argument, &SlotAssignment::slot);
+        return found != assign->assignments.end() && found->expression.opcode == Opcode::kLiteral &&
+               found->expression.literal.is_null();
+      };
+      if (!is_enabled(PlannerRule::kOptionalCounting) || jump->target != stage_.get_sink_index() ||
+          assign == nullptr || !std::ranges::all_of(group_.aggregates, has_null_argument)) {
+        return false;
+      }
+      bypasses_.push_back(assign);
+    }
+    return true;
+  }
+
+  void add_sole_match_test() {
+    auto& seek = std::get<ExpandOperator>(stage_.operators[*id_seek_].action);
+    const auto slot = static_cast<Slot>(plan_.slots.size());
+    plan_.slots.push_back({"is_sole_match"});
+    seek.loads.push_back({slot, Kind::kIsSoleMatch});
+    resolve_fields(*plan_.catalog, seek);
+    for (std::size_t index = *id_seek_ + 1; index <= expand_index_; ++index)
+      stage_.row_slots[index].push_back(slot);
+    expand_.ranges.insert(expand_.ranges.begin(),
+                          {.bound = make_slot_reference(slot), .kind = Kind::kIsSoleMatch});
+    expand_.has_global_ranges = false;
+  }
+
+  // A distinct count subtracts the edges that `edge.id <> value` rejects. For a string id, that is
+  // a range already.
+  bool try_add_id_exclusion(FilterOperator& filter) {
+    std::optional<RangePredicate> range = match_range(filter.predicate, expand_.loads);
+    if (!range || range->name != "id" || range->comparison != BinaryOperator::kNotEqual ||
+        !is_global_value(plan_, range->bound) || !is_known_before_expansion(range->bound) ||
+        !is_enabled(PlannerRule::kValueCounting) ||
+        std::ranges::none_of(group_.aggregates, &AggregateColumn::is_distinct)) {
+      return false;
+    }
+    id_exclusions_.emplace_back(&filter, *std::move(range));
+    return true;
+  }
+
+  bool try_add_operator(Operator& entry) {
+    if (auto* filter = std::get_if<FilterOperator>(&entry.action))
+      return is_independent(filter->predicate, edge_slots_) || try_add_id_exclusion(*filter);
     for (const auto& [slot, expression] : std::get<AssignOperator>(entry.action).assignments) {
       if (!is_independent(expression, edge_slots_)) edge_slots_.insert(slot);
       assignments_[slot] = &resolve_value(expression);
@@ -110,7 +200,7 @@ class PassPlanner {
   }
 
   bool try_add_condition(const PlanExpression& condition, Pass& pass) const {
-    if (contains_rule(disabled_rules_, PlannerRule::kConditionalAggregates)) return false;
+    if (!is_enabled(PlannerRule::kConditionalAggregates)) return false;
     if (condition.opcode == Opcode::kAnd) {
       return std::ranges::all_of(condition.operands, [&](const PlanExpression& operand) {
         return try_add_condition(operand, pass);
@@ -153,23 +243,35 @@ class PassPlanner {
     return &resolve_value(operands[operands.size() - 2]);
   }
 
-  // True if `value` identifies the neighbor, and no neighbor reaches a group through two lists.
-  bool can_count_neighbors(const PlanExpression& value) const {
+  // For count(DISTINCT `value`). No value may reach a group through two rows or two lists.
+  std::optional<Column> match_distinct_count(const PlanExpression& value) const {
+    if (!is_enabled(PlannerRule::kNeighborCounting) || !(expand_.has_single_input || id_seek_) ||
+        value.opcode != Opcode::kSlot) {
+      return std::nullopt;
+    }
     std::set<std::pair<LabelId, LabelId>> label_pairs;
     for (const AdjacencyAccess& list : expand_.lists)
       label_pairs.emplace(list.source_label, list.key.neighbor_label);
-    return !contains_rule(disabled_rules_, PlannerRule::kNeighborCounting) &&
-           expand_.has_single_input && !expand_.is_target_bound && value.opcode == Opcode::kSlot &&
-           value.slot == expand_.target && label_pairs.size() == expand_.lists.size();
+    if (!expand_.is_target_bound && value.slot == expand_.target &&
+        label_pairs.size() == expand_.lists.size()) {
+      return Column{.load = {.kind = Kind::kNeighbor}, .is_distinct = true};
+    }
+    const auto load = std::ranges::find(expand_.loads, value.slot, &FieldLoad::slot);
+    if (load == expand_.loads.end() || !is_enabled(PlannerRule::kValueCounting))
+      return std::nullopt;
+    if (load->kind == Kind::kElement || load->kind == Kind::kEdgeIdentity)
+      return expand_.has_single_input ? std::optional(Column()) : std::nullopt;
+    const bool is_property =
+        expand_.lists.size() == 1 &&
+        expand_.lists[0].load_fields[load - expand_.loads.begin()].kind == Kind::kProperty;
+    return is_property ? std::optional(Column{.load = *load, .is_distinct = true}) : std::nullopt;
   }
 
   std::optional<Column> match_column(const AggregateColumn& original,
                                      const PlanExpression& value) const {
     const AggregateFunction function = original.function;
-    if (original.is_distinct) {
-      if (function != kCount || !can_count_neighbors(value)) return std::nullopt;
-      return Column{.load = {.kind = Kind::kNeighbor}};
-    }
+    if (original.is_distinct)
+      return function == kCount ? match_distinct_count(value) : std::nullopt;
     if (function == kCountRows || (function == kCount && !value.literal.is_null()) ||
         (function == kSum && is_int_literal(value, 1))) {
       return Column();
@@ -179,22 +281,27 @@ class PassPlanner {
     if (load == expand_.loads.end() || load->kind != Kind::kProperty) {
       return function == kCount ? std::optional(Column()) : std::nullopt;
     }
+    const bool is_statistic = function > kCollect && !edge_slots_.contains(original.percentile) &&
+                              is_enabled(PlannerRule::kStatisticBatches);
     const bool is_foldable =
-        function <= kMax && test_fields(load->name, [](const FieldAccess& field) {
+        (function <= kMax || is_statistic) && test_fields(load->name, [](const FieldAccess& field) {
           return field.kind == Kind::kProperty && field.type != ScalarType::kString;
         });
     return is_foldable ? std::optional(Column{function, *load}) : std::nullopt;
   }
 
   bool try_add_column(const AggregateColumn& original) {
-    Pass pass{.counts_neighbors = original.is_distinct};
+    Pass pass;
     const PlanExpression argument = make_slot_reference(original.argument);
     const PlanExpression* value = split_condition(resolve_value(argument), original.function, pass);
     std::optional<Column> column = value != nullptr ? match_column(original, *value) : std::nullopt;
     if (!column) return false;
+    pass.counts_neighbors = column->is_distinct;
+    if (column->is_distinct) pass.distinct_property = column->load.name;
     const auto is_same_pass = [&](const Pass& other) {
       return pass.ranges.empty() && other.ranges.empty() &&
-             other.counts_neighbors == pass.counts_neighbors;
+             other.counts_neighbors == pass.counts_neighbors &&
+             other.distinct_property == pass.distinct_property;
     };
     column->pass = std::ranges::find_if(passes_, is_same_pass) - passes_.begin();
     if (column->pass == passes_.size()) passes_.push_back(std::move(pass));
@@ -209,9 +316,12 @@ class PassPlanner {
     for (AggregateColumn& aggregate : group_.aggregates) {
       Column& column = columns_[expand_.loads.size()];
       aggregate.function = column.function;
+      aggregate.is_distinct = column.is_distinct;
       aggregate.argument = column.load.slot = static_cast<Slot>(plan_.slots.size());
       plan_.slots.push_back({column.load.name.empty() ? "" : "." + column.load.name});
       expand_.loads.push_back(column.load);
+      for (AssignOperator* bypass : bypasses_)
+        bypass->assignments.push_back({aggregate.argument, make_literal({})});
       group_.counts_neighbors |= aggregate.is_distinct;
     }
   }
@@ -244,12 +354,17 @@ class PassPlanner {
   }
 
   QueryPlan& plan_;
+  Stage& stage_;
+  const std::size_t expand_index_;
   ExpandOperator& expand_;
   GroupSink& group_;
   const PlannerRuleSet& disabled_rules_;
   const PlanExpression one_ = make_int_literal(1);
   std::set<Slot> edge_slots_;  // Their values differ between the edges of one row.
   std::map<Slot, const PlanExpression*> assignments_;  // After the expansion.
+  std::optional<std::size_t> id_seek_;
+  std::vector<AssignOperator*> bypasses_;
+  std::vector<std::pair<FilterOperator*, RangePredicate>> id_exclusions_;
   std::vector<Pass> passes_;
   std::vector<Column> columns_;  // One per aggregate.
 };
@@ -262,24 +377,17 @@ void plan_aggregate_passes(QueryPlan& plan, Stage& stage, const PlannerRuleSet& 
       group->aggregates.size() > kMaxAggregateCount)
     return;
   ExpandOperator* expand = nullptr;
-  std::size_t next_index = 0;
-  std::size_t last_jump_target = 0;
+  std::size_t expand_index = 0;
   for (std::size_t index = 0; index < stage.operators.size(); ++index) {
     OperatorAction& action = stage.operators[index].action;
     if (std::holds_alternative<FilterOperator>(action) ||
         std::holds_alternative<AssignOperator>(action))
       continue;
-    if (const auto* jump = std::get_if<JumpOperator>(&action))
-      last_jump_target = std::max<std::size_t>(last_jump_target, jump->target);
     expand = std::get_if<ExpandOperator>(&action);
-    next_index = index + 1;
+    expand_index = index;
   }
-  // Every row of the sink must have passed the expansion.
-  if (expand == nullptr || expand->counts_edges || expand->sort_key ||
-      last_jump_target >= next_index)
-    return;
-  PassPlanner(plan, *expand, *group, disabled_rules)
-      .plan_passes(std::span(stage.operators).subspan(next_index));
+  if (expand != nullptr && !expand->counts_edges && !expand->sort_key)
+    PassPlanner(plan, stage, expand_index, disabled_rules).plan_passes();
 }
 
 }  // namespace epochgraph

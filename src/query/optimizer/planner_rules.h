@@ -52,7 +52,16 @@ enum class PlannerRule : std::uint8_t {
   kChunkedSkip,
   kStringSetPushdown,
   kLocalNextStage,
+  // From here on, a rule requires cluster version 4.
+  kCountSpellings,
+  kValueCounting,
+  kOptionalCounting,
+  kSoleMatchCounting,
+  kStatisticBatches,
+  kEdgeIdSeeks,
+  kCollectLimit,
 };
+inline constexpr PlannerRule kFirstVersion4Rule = PlannerRule::kCountSpellings;
 
 // By PlannerRule.
 inline constexpr auto kPlannerRuleNames = std::to_array<std::string_view>({
@@ -98,9 +107,15 @@ inline constexpr auto kPlannerRuleNames = std::to_array<std::string_view>({
     "chunked_skip",
     "string_set_pushdown",
     "local_next_stage",
+    "count_spellings",
+    "value_counting",
+    "optional_counting",
+    "sole_match_counting",
+    "statistic_batches",
+    "edge_id_seeks",
+    "collect_limit",
 });
-static_assert(kPlannerRuleNames.size() ==
-              static_cast<std::size_t>(PlannerRule::kLocalNextStage) + 1);
+static_assert(kPlannerRuleNames.size() == static_cast<std::size_t>(PlannerRule::kCollectLimit) + 1);
 
 // By PlannerRule.
 using PlannerRuleSet = std::bitset<kPlannerRuleNames.size()>;

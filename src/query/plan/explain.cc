@@ -97,6 +97,8 @@ class PlanPrinter {
   }
   std::string format_ranges(const std::vector<RangePredicate>& ranges) const {
     return join_formatted(ranges, [&](const RangePredicate& range) {
+      if (range.kind == FieldAccess::Kind::kIsSoleMatch)
+        return std::string("(counted if one row arrives)");
       return fmt::format("{} {} {}",
                          range.kind == FieldAccess::Kind::kTypeName ? "type()" : range.name,
                          get_operator_text(range.comparison), format_expression(range.bound));
@@ -111,10 +113,14 @@ class PlanPrinter {
     }
     return join_formatted(lists, [&](const AdjacencyAccess& list) {
       const bool is_outgoing = list.key.direction == EdgeDirection::kOutgoing;
+      const bool loads_property = std::ranges::count(list.load_fields, FieldAccess::Kind::kProperty,
+                                                     &FieldAccess::kind) > 0;
       return fmt::format("(:{}){}[:{}]{}(:{}){}", schema_.get_label(list.source_label).name,
                          is_outgoing ? "-" : "<-", schema_.get_edge_type(list.key.edge_type).name,
                          is_outgoing ? "->" : "-", schema_.get_label(list.key.neighbor_label).name,
-                         list.counts_neighbors ? " by distinct neighbor" : "");
+                         !list.counts_neighbors ? ""
+                         : loads_property       ? " by distinct value"
+                                                : " by distinct neighbor");
     });
   }
 

@@ -34,6 +34,9 @@ struct FieldAccess {
     kNeighbor,      // The other node of the edge.
     kTypeName,      // Only in a range.
     kUnused,        // The range does not apply to this list.
+    // As a load, true only if the expansion has no other row. As a range, it tests nothing, and its
+    // bound is such a load: unless that is true, no list may count its distinct neighbors.
+    kIsSoleMatch,
   };
   Kind kind = Kind::kAbsent;
   PropertyId property;
@@ -108,7 +111,8 @@ struct AdjacencyAccess {
   AdjacencyKey key;
   std::vector<FieldAccess> load_fields;   // One per load.
   std::vector<FieldAccess> range_fields;  // One per range.
-  // With ExpandOperator::counts_edges: a row stands for distinct neighbors instead of edges.
+  // With ExpandOperator::counts_edges: a row stands for distinct neighbors instead of edges, or for
+  // the distinct values of the one property that the list loads.
   bool counts_neighbors = false;
   bool accepts_totals = false;  // See EdgeBatch.
 };

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "query/optimizer/clause_rewriter.h"
+#include "query/optimizer/count_rewriter.h"
 #include "query/optimizer/late_projection.h"
 #include "query/planner/expression_planner.h"
 #include "query/planner/match_planner.h"
@@ -48,8 +49,16 @@ class BranchPlanner {
     builder_.begin_branch(scope_);
     const bool is_ignored_at_end =
         get_subplan().result == SubplanResult::kExists || get_subplan().is_distinct;
-    const std::vector<Clause> clauses = rewrite_clauses(builder_.get_settings().disabled_rules,
-                                                        builder_.get_schema(), branch.clauses);
+    const auto count_references = [&](VariableId variable) {
+      return builder_.get_references(variable.value).total_count;
+    };
+    std::vector<Clause> clauses = branch.clauses;
+    if (builder_.is_enabled(PlannerRule::kCollectLimit))
+      prefix_lengths_ = find_prefix_lengths(clauses, count_references);
+    if (builder_.is_enabled(PlannerRule::kCountSpellings))
+      clauses = rewrite_counts(std::move(clauses), count_references);
+    clauses = rewrite_clauses(builder_.get_settings().disabled_rules, builder_.get_schema(),
+                              std::move(clauses));
     result_variables_ = branch.result_variables;
     for (remaining_ = clauses; !remaining_.empty(); remaining_ = remaining_.subspan(1)) {
       state_.ignores_multiplicity = ignores_multiplicity(remaining_, is_ignored_at_end);
@@ -241,7 +250,26 @@ class BranchPlanner {
     return column;
   }
 
+  // If only a prefix of collect() is read, keeps the rows that would come first in the whole list.
+  void limit_collected_rows(const AggregateColumn& column) {
+    const auto length = prefix_lengths_.find(VariableId(column.result));
+    if (column.function != AggregateFunction::kCollect || length == prefix_lengths_.end() ||
+        state_.is_in_order || state_.ordinal != kNoSlot) {
+      return;
+    }
+    const Slot value = column.argument;
+    builder_.add_filter(make_unary(UnaryOperator::kIsNotNull, make_slot_reference(value)));
+    if (column.is_distinct) builder_.finish_stage(GroupSink{.keys = {value}});
+    builder_.finish_stage(
+        SortSink{.keys = {{value}},
+                 .tie_breakers = {value},
+                 .limit = builder_.add_constant(
+                     make_int_literal(std::max<std::int64_t>(length->second, 1)), false)});
+    state_.is_in_order = true;
+  }
+
   void finish_aggregation(const AggregateClause& aggregate, std::vector<AggregateColumn> columns) {
+    if (aggregate.keys.empty() && columns.size() == 1) limit_collected_rows(columns[0]);
     if (std::ranges::count(columns, AggregateFunction::kCollect, &AggregateColumn::function) > 0) {
       std::vector<Slot> tie_breakers = convert_to_slots(aggregate.keys);
       for (const AggregateColumn& column : columns) {
@@ -353,6 +381,7 @@ class BranchPlanner {
   std::span<const Clause> remaining_;  // Starts with the current clause.
   std::span<const VariableId> result_variables_;
   std::set<Slot> assigned_variables_;
+  std::map<VariableId, std::int64_t> prefix_lengths_;
   std::vector<Assignment> late_assignments_;  // Wait for the next SortSink.
 };
 
@@ -369,8 +398,14 @@ PlanExpression plan_subquery(PlanBuilder& builder, const Expression& expression)
   const Subquery& subquery = *expression.subquery;
   const bool is_count = expression.kind == ExpressionKind::kCount;
   const bool counts_distinct_rows = is_count && subquery.query.is_distinct;
-  const SubplanResult result = counts_distinct_rows ? SubplanResult::kTuples
-                               : is_count           ? SubplanResult::kCount
+  const std::optional<UnionQuery> counting_query =
+      is_count && builder.is_enabled(PlannerRule::kCountSpellings)
+          ? append_distinct_row_count(subquery.query,
+                                      [&] { return VariableId(builder.add_slot("count")); })
+          : std::nullopt;
+  const SubplanResult result = counting_query         ? SubplanResult::kValues
+                               : counts_distinct_rows ? SubplanResult::kTuples
+                               : is_count             ? SubplanResult::kCount
                                : expression.kind == ExpressionKind::kExists
                                    ? SubplanResult::kExists
                                    : SubplanResult::kValues;
@@ -378,8 +413,9 @@ PlanExpression plan_subquery(PlanBuilder& builder, const Expression& expression)
       is_volatile(expression)
           ? builder.begin_volatile_subplan(result)
           : builder.begin_subplan(result, convert_to_slots(subquery.imported_variables));
-  plan_union(builder, scope, subquery.query);
+  plan_union(builder, scope, counting_query ? *counting_query : subquery.query);
   PlanExpression call = builder.end_subplan(scope);
+  if (counting_query) return make_function_call("head", std::move(call));
   return counts_distinct_rows ? make_function_call("size", std::move(call)) : call;
 }
 

@@ -30,6 +30,14 @@ std::vector<PartitionId> group_partitions(const Topology& topology) {
   return groups;
 }
 
+// A server declines a plan that it would compile differently, so a rule waits until all have it.
+QuerySettings disable_newer_rules(QuerySettings settings, ClusterVersion version) {
+  if (version < kFourthClusterVersion)
+    settings.disabled_rules |= PlannerRuleSet().set()
+                               << static_cast<std::size_t>(kFirstVersion4Rule);
+  return settings;
+}
+
 void plan_node_loading(PlanBuilder& builder) {
   const Slot node = builder.add_slot("node");
   const SubplanScope scope = builder.begin_correlated_subplan(SubplanResult::kValues);
@@ -41,7 +49,8 @@ void plan_node_loading(PlanBuilder& builder) {
 }  // namespace
 
 Result<QueryPlanPtr> compile_plan(std::string_view query_text, const CatalogPtr& catalog,
-                                  const QuerySettings& settings) {
+                                  const QuerySettings& server_settings) {
+  const QuerySettings settings = disable_newer_rules(server_settings, catalog->cluster_version);
   const ValueLimitScope limit_scope(settings.get_value_limits());
   const auto plan = std::make_shared<QueryPlan>();
   RETURN_IF_ERROR(run_isolated([&] {

@@ -24,6 +24,7 @@ StepPlanner::StepPlanner(PlanBuilder& builder, const Traversal& traversal)
   expand_.is_undirected = traversal.link->edge->direction == PatternDirection::kBoth;
   expand_.lists = list_adjacencies(builder.get_schema(), traversal);
   for (const ElementPredicate& entry : traversal.edge_predicates) {
+    if (try_add_id_seeks(entry)) continue;
     if (entry.is_negated || !try_add_range(entry)) edge_filters_.push_back(entry);
   }
   expand_.has_global_ranges = std::ranges::all_of(expand_.ranges, [&](const RangePredicate& range) {
@@ -32,6 +33,22 @@ StepPlanner::StepPlanner(PlanBuilder& builder, const Traversal& traversal)
            (opcode == Opcode::kSlot && builder.is_global(range.bound.slot));
   });
   for (const Link* link : traversal.overlapping_links) exclude_link(*link);
+}
+
+// For `edge.id IN list` from one row, adds one row and one seek per id instead of a scan.
+bool StepPlanner::try_add_id_seeks(const ElementPredicate& entry) {
+  const std::optional<PropertyComparison> test = match_comparison(*entry.predicate, entry.variable);
+  if (traversal_.link->edge->variable_length || !test || test->name != "id" ||
+      test->comparison != BinaryOperator::kIn || !is_invariant(*test->bound) ||
+      !builder_.get_state().is_single_row || !builder_.is_enabled(PlannerRule::kEdgeIdSeeks)) {
+    return false;
+  }
+  const Slot id = builder_.add_slot("id");
+  builder_.add_unordered_unwind({.list = make_operation(Opcode::kDistinctElements,
+                                                        compile_expression(builder_, *test->bound)),
+                                 .slots = {id}});
+  expand_.ranges.push_back({"id", BinaryOperator::kEqual, make_slot_reference(id)});
+  return true;
 }
 
 bool StepPlanner::try_add_range(const ElementPredicate& entry) {

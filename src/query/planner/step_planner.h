@@ -18,6 +18,7 @@ class StepPlanner {
 
  private:
   // Returns true if the scan tests the predicate, which then needs no filter.
+  bool try_add_id_seeks(const ElementPredicate& entry);
   bool try_add_range(const ElementPredicate& entry);
   bool has_edge_ids(const Link& link) const;
   void exclude_link(const Link& link);

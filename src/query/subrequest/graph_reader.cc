@@ -115,7 +115,7 @@ bool GraphReader::prepare_filters(const ExpandOperator& expand, const AdjacencyA
   for (std::size_t index = 0; index < expand.ranges.size(); ++index) {
     const FieldAccess& field = list.range_fields[index];
     if (field.kind == Kind::kAbsent) return false;
-    if (field.kind == Kind::kUnused) continue;
+    if (field.kind == Kind::kUnused || field.kind == Kind::kIsSoleMatch) continue;
     const BinaryOperator comparison = expand.ranges[index].comparison;
     if (field.kind == Kind::kTypeName) {
       const Value name =
@@ -194,6 +194,7 @@ Value GraphReader::read_edge_field(const ExpandOperator& expand, const EdgeScan&
     return read_scalar_field(edge, field);
   }
   if (field.kind == Kind::kAbsent) return {};
+  if (field.kind == Kind::kIsSoleMatch) return Value::make_bool(has_sole_match_);
   if (field.kind == Kind::kNeighbor) return Value::make_node(edge.get_neighbor());
   const EdgeTypeId type = scan.list.edge_type;
   const bool is_outgoing = scan.list.direction == EdgeDirection::kOutgoing;
@@ -279,6 +280,8 @@ bool GraphReader::expand_edges(const ExpandOperator& expand, const Snapshot& sna
     if (expand.sort_key) apply_sort_bound(*expand.sort_key, list, sort_bound, scan.edge_id);
     scan.filters = filters_;
     prepare_exclusions(expand, scan);
+    if (!expand.loads.empty() && expand.loads.back().kind == Kind::kIsSoleMatch)
+      has_sole_match_ = has_sole_match(scan, snapshot);
     if (!context_.expanded_list) context_.expanded_list = list.key;
     // Values that grow along the list, such as times, would each replace a descending sort's bound.
     scan.is_descending = expand.sort_key && expand.sort_key->is_descending;

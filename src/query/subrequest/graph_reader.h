@@ -94,6 +94,8 @@ class GraphReader {
   std::optional<std::uint64_t> count_distinct(const AdjacencyAccess& list, const EdgeScan& scan,
                                               const Snapshot& snapshot, ScanCursor& cursor,
                                               WorkBudget& budget);
+  // True only if `scan` has at most one edge in all partitions.
+  bool has_sole_match(EdgeScan scan, const Snapshot& snapshot);
   // Nullopt if is_rejected tests more than that.
   std::optional<std::vector<EdgeExclusion>> list_exclusions(const EdgeScan& scan) const;
   Narrowing add_string_set(const FieldAccess& field, BinaryOperator comparison,
@@ -132,6 +134,7 @@ class GraphReader {
   std::vector<ResidualRange> residual_ranges_;
   std::vector<ExcludedEdge> excluded_edges_;
   bool skips_self_loop_ = false;
+  bool has_sole_match_ = false;
   std::shared_ptr<SuspendedCount> suspended_count_;
 };
 

@@ -124,6 +124,7 @@ bool GraphReader::count_list(const ExpandOperator& expand, const AdjacencyAccess
       return cursor.state != kInDistinctCount &&
              scan_list(expand, list, scan, snapshot, cursor, visitor);
     }
+    context_.edge_batch_slots.clear();
     batch.edge_count = batch.summed_edge_count = *count;
     cursor.state = ScanCursor::State::kDone;
   } else if (may_reject && is_at_start && !skips_self_loop_ && residual_ranges_.empty() &&

@@ -15,6 +15,7 @@ using Kind = FieldAccess::Kind;
 constexpr std::size_t kMaxKeyCount = 1 << 24;
 // A count that cannot be suspended does the same after this work.
 constexpr WorkBudget kMaxIndivisibleWork = 400'000;
+constexpr WorkBudget kMaxSoleMatchWork = 2000;
 
 }  // namespace
 
@@ -28,6 +29,17 @@ struct GraphReader::SuspendedCount {
   std::vector<ExcludedEdge> excluded_edges;
   DistinctCount count;
 };
+
+bool GraphReader::has_sole_match(EdgeScan scan, const Snapshot& snapshot) {
+  if (snapshot.get_catalog()->is_split(scan.node)) return false;
+  scan.batch = nullptr;
+  ScanCursor cursor;
+  WorkBudget budget = kMaxSoleMatchWork;
+  int match_count = 0;
+  snapshot.scan_edges(scan, cursor, budget, [&](const EdgeView&) { return ++match_count == 1; });
+  context_.deduct_recorded_work(kMaxSoleMatchWork - budget);
+  return cursor.is_done() && match_count <= 1;
+}
 
 std::optional<std::vector<EdgeExclusion>> GraphReader::list_exclusions(const EdgeScan& scan) const {
   const ScalarType id_type = context_.get_schema().get_edge_type(scan.list.edge_type).id_type;
@@ -52,6 +64,10 @@ std::optional<std::uint64_t> GraphReader::count_distinct(const AdjacencyAccess& 
   const bool is_resumed = cursor.state == kInDistinctCount;
   if (!is_resumed && cursor.state != ScanCursor::State::kStart) return std::nullopt;
   cursor.state = ScanCursor::State::kStart;
+  if (!list.range_fields.empty() && list.range_fields[0].kind == Kind::kIsSoleMatch &&
+      convert_to_truth(bounds_[0]) != true) {
+    return std::nullopt;
+  }
   const std::optional<std::vector<EdgeExclusion>> exclusions = list_exclusions(scan);
   if (!exclusions) return std::nullopt;
   const QuerySettings& settings = context_.settings;
