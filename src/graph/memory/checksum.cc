@@ -8,9 +8,21 @@
 #include <cstdio>
 #include <cstdlib>
 
+#ifdef EPOCHGRAPH_HAS_XXH3_DISPATCH
+// xxh_x86dispatch.h cannot be combined with XXH_INLINE_ALL.
+// NOLINTNEXTLINE(readability-identifier-naming)
+extern "C" std::uint64_t XXH3_64bits_dispatch(const void* input, std::size_t size);
+#endif
+
 namespace epochgraph::graph_internal {
 
-std::uint64_t hash_string(std::string_view text) { return XXH3_64bits(text.data(), text.size()); }
+std::uint64_t hash_string(std::string_view text) {
+#ifdef EPOCHGRAPH_HAS_XXH3_DISPATCH
+  // Shorter inputs use no vector instructions. Both functions return the same hash.
+  if (text.size() > XXH3_MIDSIZE_MAX) return XXH3_64bits_dispatch(text.data(), text.size());
+#endif
+  return XXH3_64bits(text.data(), text.size());
+}
 
 void abort_on_checksum_mismatch(std::string_view object_name) {
   fmt::print(stderr,
