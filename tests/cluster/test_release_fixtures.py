@@ -70,7 +70,7 @@ class Release:
             if node[0] == label
         ]
 
-    def list_edges(self, epoch_time: int) -> list[dict]:
+    def list_edges(self, read_time: int) -> list[dict]:
         return [
             {
                 "type": edge_type,
@@ -80,7 +80,7 @@ class Release:
                 "props": format_props(props, self.schema["edges"][edge_type]),
             }
             for (edge_type, source, target, edge_id), props in self.graph.edges.items()
-            if "at" not in props or epoch_time < props["at"] + self.history["ttl_ms"]
+            if "at" not in props or read_time < props["at"] + self.history["ttl_ms"]
         ]
 
     def assert_state(self, client: Client) -> None:
@@ -105,7 +105,9 @@ class Release:
             edges, body = fetch_elements(
                 f"MATCH (a) WITH collect(a) AS nodes UNWIND nodes AS a MATCH {pattern} RETURN r"
             )
-            assert edges == sort_values(self.list_edges(parse_timestamp(body["epoch_time"])))
+            # Edges expire by the time that the query reads at.
+            read_time = parse_timestamp(body.get("unconfirmed_time", body["epoch_time"]))
+            assert edges == sort_values(self.list_edges(read_time))
         positions = {stream: len(events) for stream, events in self.streams.items()}
         assert body["positions"] == {**positions, **self.offsets}
 
