@@ -86,6 +86,7 @@ figures are those of the commits that they describe; [docs/](../docs) has the cu
 | [Named time zones](design/time-zones.md) | Zone rules in temporal values |
 | [The cost of large values and hot elements](design/update-costs.md) | Making an event cost its own size |
 | [Workers: one server per host](design/workers.md) | Replacing pinned processes with threads |
+| [Class splits](design/class-splits.md) | A query front end per loop, the leader's parts, and one place that applies an epoch |
 | [The time of CI](design/ci-time.md) | Four parallel phases |
 | [Three failing simulation seeds](design/simulation-seeds-of-0.2.0.md) | Found while fixing the bugs below |
 | [The work that was set aside after 0.2.0](design/unreleased-work.md) | Where it is, and the bugs that it named |
