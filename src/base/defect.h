@@ -16,6 +16,11 @@ enum class Defect : std::uint8_t {
   kAcknowledgeUnrecordedClose,  // A gateway acknowledges before the log records the close.
   kSweepLiveEdge,               // The sweep purges the first row of a block although it is live.
   kOmitCheckpointEdge,          // The checkpoint writer omits the last row of a block.
+  kLoseKafkaMessage,            // A source omits the events of every 16th offset.
+  kRepeatKafkaMessage,          // A source applies the events of every 16th offset twice.
+  kPassOffsetGap,               // A source reads past an offset whose message was removed.
+  kIgnoreSourceLag,             // A source's watermark advances although messages are unsaved.
+  kReadPartialRestore,          // A gateway answers queries before a restore's completion.
 };
 
 // Per thread, so that simulations with different defects can run in parallel.

@@ -39,9 +39,7 @@ void print_response(const SourceOptions& options, const ApiRequest& request) {
 void send_change(const SourceOptions& options, ApiRequest request) {
   ApiClient client(options.client);
   const Epoch committed_epoch = fetch_restore_status(client, kRetryDuration).epoch;
-  const JsonDocument status(
-      get_or_throw(client.send_with_retries({"GET", "/v1/status"}, kRetryDuration)));
-  if (status["cluster_version"].get_uint64().value() >= kThirdClusterVersion) {
+  if (fetch_cluster_version(client, kRetryDuration) >= kThirdClusterVersion) {
     std::random_device device;
     request.target +=
         fmt::format("?command_id={}&command_epoch={}",

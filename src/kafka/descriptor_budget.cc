@@ -9,8 +9,6 @@
 namespace epochgraph {
 namespace {
 
-// A consumer of three brokers has about 50.
-constexpr std::size_t kDescriptorsPerConsumer = 128;
 constexpr std::size_t kDescriptorsForClients = 128;
 constexpr Duration kConnectionPhaseDuration = 3s;
 
@@ -29,7 +27,7 @@ Status DescriptorBudget::check_capacity(MonotonicTime now) {
   while (!start_times_.empty() && now - start_times_.front() > kConnectionPhaseDuration)
     start_times_.pop_front();
   if (has_free_descriptors(kDescriptorsForClients +
-                           kDescriptorsPerConsumer * (start_times_.size() + 1))) {
+                           descriptors_per_consumer_ * (start_times_.size() + 1))) {
     return {};
   }
   return make_error(ErrorCode::kLimitExceeded,

@@ -10,13 +10,20 @@
 
 namespace epochgraph {
 
+// A consumer of three brokers has about 50.
+inline constexpr std::size_t kDescriptorsPerConsumer = 128;
+
 class DescriptorBudget {
  public:
+  explicit DescriptorBudget(std::size_t descriptors_per_consumer)
+      : descriptors_per_consumer_(descriptors_per_consumer) {}
+
   // Fails with kLimitExceeded unless one more consumer fits.
   Status check_capacity(MonotonicTime now);
   void record_start(MonotonicTime now) { start_times_.push_back(now); }
 
  private:
+  const std::size_t descriptors_per_consumer_;
   std::deque<MonotonicTime> start_times_;  // Ascending.
 };
 

@@ -1,5 +1,4 @@
-// The Kafka sources of one gateway process. Unlike a role, it runs threads and opens its own
-// sockets through librdkafka, so the simulator does not include it.
+// The Kafka sources of one gateway process. Unlike a role, it runs threads that block.
 // Threads: the event loop's. Ownership: call join_threads, which ends the posting of tasks, and
 // then discard the loop's pending tasks, before destroying it.
 #pragma once
@@ -10,9 +9,7 @@
 namespace epochgraph {
 
 struct KafkaSources {
-  KafkaSources(ServerId server_id, EpollEventLoop& loop, Gateway& gateway,
-               const SourceSettings& settings, SourceKeyring keyring = {})
-      : context{server_id, loop, gateway, settings, std::move(keyring)} {}
+  explicit KafkaSources(SourceContext source_context) : context(std::move(source_context)) {}
 
   void join_threads() {
     supervisor.join_threads();

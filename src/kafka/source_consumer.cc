@@ -2,6 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
+#include "base/defect.h"
 #include "gateway/ingest/leader_submitter.h"
 #include "kafka/reader/topic_reader.h"
 #include "kafka/state/source_secrets.h"
@@ -45,8 +46,8 @@ void SourceConsumer::start_threads(ThreadGroup& threads, const Status& admission
         std::visit([&](auto& value) { consumer->handle_event(std::move(value)); }, event);
     });
   };
-  channel_ =
-      std::make_shared<ReaderChannel>(context_.settings.max_source_pending_bytes, post_event);
+  channel_ = std::make_shared<ReaderChannel>(
+      context_.runtime, context_.settings.max_source_pending_bytes, post_event);
   // The previous consumer's error stands until this one has reached the brokers.
   if (source_.progress.has_client_error) monitor_error_ = source_.progress.error;
   SourceState source = source_;
@@ -57,11 +58,11 @@ void SourceConsumer::start_threads(ThreadGroup& threads, const Status& admission
   if (!cursors) next_halt_cause_ = cursors.get_error().message;
   run_tick();
   if (!decryption || !admission || !cursors) return;
-  threads.start_thread([source, cursors = *cursors, channel = channel_] {
-    run_topic_reader(source, cursors, *channel);
+  threads.start_thread([&context = context_, source, cursors = *cursors, channel = channel_] {
+    run_topic_reader(context.create_client, source, cursors, *channel);
   });
-  threads.start_thread([definition = source.definition, channel = channel_] {
-    run_end_offset_monitor(definition, *channel);
+  threads.start_thread([&context = context_, definition = source.definition, channel = channel_] {
+    run_end_offset_monitor(context.create_client, definition, *channel);
   });
 }
 
@@ -242,14 +243,17 @@ void SourceConsumer::advance_watermark() {
   const EpochTimeline& timeline = context_.get_timeline();
   const PartitionOffsets next_offsets = compute_next_offsets(
       source_, read_positions(timeline, source_.name, timeline.get_newest_epoch()));
-  while (!unreached_samples_.empty() &&
-         compute_lag(next_offsets, unreached_samples_.front().end_offsets) == 0) {
-    // The first samples arrive before the reader has reported the topic's identity.
-    if (compare_identities(source_.definition.topic, source_.binding.identity,
-                           unreached_samples_.front().identity))
-      source_.progress.watermark = unreached_samples_.front().watermark;
-    unreached_samples_.pop_front();
-  }
+  // The newest reached sample decides: after a truncation, an older one may never be reached.
+  const auto reached =
+      std::find_if(unreached_samples_.rbegin(), unreached_samples_.rend(), [&](const auto& sample) {
+        return compute_lag(next_offsets, sample.end_offsets) == 0 ||
+               is_defect_injected(Defect::kIgnoreSourceLag);
+      });
+  if (reached == unreached_samples_.rend()) return;
+  // The first samples arrive before the reader has reported the topic's identity.
+  if (compare_identities(source_.definition.topic, source_.binding.identity, reached->identity))
+    source_.progress.watermark = reached->watermark;
+  unreached_samples_.erase(unreached_samples_.begin(), reached.base());
 }
 
 std::string SourceConsumer::describe_error() const {

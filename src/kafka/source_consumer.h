@@ -9,7 +9,8 @@
 
 #include "gateway/gateway.h"
 #include "gateway/view/cluster_follower.h"
-#include "io/epoll_event_loop.h"
+#include "kafka/client/kafka_client.h"
+#include "kafka/descriptor_budget.h"
 #include "kafka/reader/reader_channel.h"
 #include "kafka/source_settings.h"
 #include "kafka/state/source_keyring.h"
@@ -19,10 +20,13 @@ namespace epochgraph {
 
 struct SourceContext {
   ServerId server_id;
-  EpollEventLoop& loop;
+  EventLoop& loop;
+  ThreadRuntime& runtime;
+  KafkaClientFactory create_client;
   Gateway& gateway;
   const SourceSettings& settings;
   SourceKeyring keyring;
+  std::size_t descriptors_per_consumer = kDescriptorsPerConsumer;
 
   const EpochTimeline& get_timeline() const { return gateway.get_timeline(); }
 };

@@ -103,14 +103,14 @@ Status validate_rules(const MessageRules& rules, const Catalog& catalog) {
 }  // namespace
 
 Status SourceRegistry::fetch_topic_state(const SourceDefinition& definition, bool needs_end_offsets,
-                                         Duration request_timeout, TopicLookup& lookup) {
+                                         Duration request_timeout, TopicLookup& lookup) const {
   RETURN_IF_ERROR(check_properties_are_unredacted(definition.properties));
   // An explicit start offset may lie above an open transaction, which "latest" must not skip.
   const IsolationLevel isolation_level = definition.start_mode == StartMode::kOffsets
                                              ? IsolationLevel::kReadUncommitted
                                              : IsolationLevel::kReadCommitted;
   const Result<std::unique_ptr<KafkaClient>> client =
-      KafkaClient::create_client(definition, isolation_level, request_timeout);
+      context_.create_client(definition, isolation_level, request_timeout);
   RETURN_IF_ERROR(client);
   if (!needs_end_offsets) return {};
   lookup.end_offsets.emplace();

@@ -52,8 +52,8 @@ class SourceRegistry {
 
   // Blocks. Without `needs_end_offsets`, only checks that librdkafka accepts the properties. A
   // topic that does not exist has no end offsets.
-  static Status fetch_topic_state(const SourceDefinition& definition, bool needs_end_offsets,
-                                  Duration request_timeout, TopicLookup& lookup);
+  Status fetch_topic_state(const SourceDefinition& definition, bool needs_end_offsets,
+                           Duration request_timeout, TopicLookup& lookup) const;
   void look_up_topic(std::shared_ptr<Change> change, SourceDefinition definition,
                      const CatalogPtr& catalog);
   Result<std::vector<MetadataUpdate>> build_put_updates(const std::string& name,
@@ -65,7 +65,7 @@ class SourceRegistry {
   Duration get_remaining_time(const Change& change) const;
 
   const SourceContext& context_;
-  ThreadGroup lookup_threads_;
+  ThreadGroup lookup_threads_{context_.runtime};
 };
 
 }  // namespace epochgraph

@@ -53,9 +53,9 @@ class SourceSupervisor {
 
   const SourceContext& context_;
   // Destroyed after the consumers, which tell the threads to stop.
-  ThreadGroup threads_;
+  ThreadGroup threads_{context_.runtime};
   std::map<std::string, Watch> watches_;
-  DescriptorBudget descriptor_budget_;
+  DescriptorBudget descriptor_budget_{context_.descriptors_per_consumer};
   Epoch newest_epoch_;
   MonotonicTime newest_epoch_time_;
   MonotonicTime feed_start_time_;  // Since when epochs have arrived without interruption.

@@ -5,17 +5,18 @@
 
 #include <atomic>
 #include <list>
-#include <thread>
 
-#include "io/event_loop.h"
+#include "io/thread_runtime.h"
 
 namespace epochgraph {
 
 class ThreadGroup {
  public:
+  explicit ThreadGroup(ThreadRuntime& runtime) : runtime_(runtime) {}
+
   void start_thread(Task work) {
     Entry& entry = entries_.emplace_back();
-    entry.thread = std::jthread([&entry, work = std::move(work)]() mutable {
+    entry.thread = runtime_.start_thread([&entry, work = std::move(work)]() mutable {
       std::exchange(work, nullptr)();
       entry.is_finished = true;
     });
@@ -31,8 +32,9 @@ class ThreadGroup {
  private:
   struct Entry {
     std::atomic<bool> is_finished = false;
-    std::jthread thread;
+    std::unique_ptr<Thread> thread;
   };
+  ThreadRuntime& runtime_;
   std::list<Entry> entries_;
 };
 

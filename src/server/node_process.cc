@@ -9,6 +9,7 @@
 #include "config/data_directory.h"
 #include "io/loop_visit.h"
 #include "io/thread_scheduling.h"
+#include "kafka/client/librdkafka_client.h"
 #include "rpc/uptime_messages.h"
 #include "rpc/version_messages.h"
 #include "server/heap_tuning.h"
@@ -141,10 +142,11 @@ void NodeProcess::start_roles(const NodeConfig& node, const std::string& config_
   if (!node.server.is_gateway) return;
   get_or_throw(gateway_.emplace(context, settings_.gateway).start());
   http_api_.emplace(*gateway_, credentials_.get_access_control());
-  sources_.emplace(
-      context.server_id, loop_, *gateway_, settings_.sources,
+  sources_.emplace(SourceContext{
+      context.server_id, loop_, get_thread_runtime(), LibrdkafkaClient::create_client, *gateway_,
+      settings_.sources,
       SourceKeyring{credentials_.get_cluster_secret(), credentials_.get_alternate_secret(),
-                    resolve_config_path(config_path, "source.secret")});
+                    resolve_config_path(config_path, "source.secret")}});
   get_or_throw(sources_->supervisor.start());
   add_source_routes(http_api_->get_router(), *sources_);
 }

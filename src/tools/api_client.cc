@@ -3,10 +3,10 @@
 #include <absl/strings/ascii.h>
 
 #include <CLI/CLI.hpp>
-#include <thread>
 
 #include "base/text.h"
 #include "io/input_file.h"
+#include "io/thread_runtime.h"
 #include "tools/json_document.h"
 #include "tools/usage_error.h"
 
@@ -101,7 +101,7 @@ ApiClient::ApiClient(const ClientOptions& options, std::size_t first_url_index) 
         complete_url(url, !options.ca_file.empty(), !token.empty()), options.ca_file));
     tls_url_count += endpoint.tls ? 1 : 0;
     endpoint.token = token;
-    clients_.push_back(std::make_unique<HttpClient>(std::move(endpoint)));
+    clients_.push_back(options.create_transport(std::move(endpoint)));
   }
   if (clients_.empty()) throw UsageError("--url is empty");
   if (!token.empty() && tls_url_count > 0 && tls_url_count < clients_.size()) {
@@ -138,7 +138,7 @@ Result<std::string> ApiClient::send_with_failover(
   std::optional<Error> server_error;
   for (std::size_t attempt_count = 1;; ++attempt_count) {
     const ApiRequest request = make_request(std::max(remaining_timeout, min_timeout));
-    const auto start_time = std::chrono::steady_clock::now();
+    const auto start_time = get_thread_runtime().get_time();
     Result<HttpResponse> response = clients_[client_index_]->send_request(
         request.method, request.target, request.body, request.timeout);
     if (response) {
@@ -152,7 +152,7 @@ Result<std::string> ApiClient::send_with_failover(
       if (response->status < 500 || !is_retryable(error.code)) return error;
       server_error = error;
       remaining_timeout -=
-          std::chrono::duration_cast<Duration>(std::chrono::steady_clock::now() - start_time);
+          std::chrono::duration_cast<Duration>(get_thread_runtime().get_time() - start_time);
     }
     select_next_url();
     if (attempt_count < clients_.size()) continue;
@@ -167,25 +167,24 @@ Error ApiClient::add_url_hint(Error error) const {
 
 Result<std::string> ApiClient::send_with_retries(const ApiRequest& request,
                                                  Duration retry_duration) {
-  const auto deadline = std::chrono::steady_clock::now() + retry_duration;
+  const auto deadline = get_thread_runtime().get_time() + retry_duration;
   ApiRequest attempt = request;
   for (Duration delay = kMinRetryDelay;; delay = std::min(2 * delay, kMaxRetryDelay)) {
-    const auto start_time = std::chrono::steady_clock::now();
+    const auto start_time = get_thread_runtime().get_time();
     Result<std::string> body = send_request(attempt);
     if (!body && request.is_divisible && find_error_field(body.get_error(), "charged_bytes"))
       return make_error(ErrorCode::kRequestTooLarge, "{}", body.get_error().message);
-    const bool may_be_slow_upload =
-        request.body.size() >= kMinSlowUploadBytes &&
-        std::chrono::steady_clock::now() - start_time >= attempt.timeout;
+    const bool may_be_slow_upload = request.body.size() >= kMinSlowUploadBytes &&
+                                    get_thread_runtime().get_time() - start_time >= attempt.timeout;
     if (may_be_slow_upload) attempt.timeout *= 4;
     // A server that has never answered is probably a wrong URL. A gap needs the missing events.
     if (body || (!has_received_response_ && !may_be_slow_upload) ||
         !is_retryable(body.get_error().code) || body.get_error().code == ErrorCode::kSequenceGap ||
-        std::chrono::steady_clock::now() + delay > deadline) {
+        get_thread_runtime().get_time() + delay > deadline) {
       return body;
     }
     if (body.get_error().code != ErrorCode::kThrottled) select_next_url();
-    std::this_thread::sleep_for(delay);
+    get_thread_runtime().sleep_for(delay);
   }
 }
 

@@ -18,6 +18,8 @@ struct ClientOptions {
   std::vector<std::string> urls{"http://127.0.0.1:7474"};
   std::string token_file;  // If empty, the token is $EPOCHGRAPH_TOKEN.
   std::string ca_file;
+  std::function<std::unique_ptr<HttpTransport>(HttpEndpoint)> create_transport =
+      [](HttpEndpoint endpoint) { return std::make_unique<HttpClient>(std::move(endpoint)); };
 };
 
 // Adds --url, --token-file and --ca-file.
@@ -61,7 +63,7 @@ class ApiClient {
  private:
   Error add_url_hint(Error error) const;
 
-  std::vector<std::unique_ptr<HttpClient>> clients_;
+  std::vector<std::unique_ptr<HttpTransport>> clients_;
   std::size_t client_index_;
   bool has_received_response_ = false;
 };

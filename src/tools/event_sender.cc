@@ -6,6 +6,7 @@
 
 #include "base/json_writer.h"
 #include "base/text.h"
+#include "io/thread_runtime.h"
 #include "tools/json_document.h"
 
 namespace epochgraph {
@@ -146,10 +147,10 @@ Status EventSender::send_lines(std::string_view lines) {
 
 Status send_after_predecessors(Duration retry_duration, std::atomic<bool>& has_failed,
                                absl::FunctionRef<Status()> send_block) {
-  const auto deadline = std::chrono::steady_clock::now() + retry_duration;
+  const auto deadline = get_thread_runtime().get_time() + retry_duration;
   Status status = send_block();
   while (!status && status.get_error().code == ErrorCode::kSequenceGap && !has_failed &&
-         std::chrono::steady_clock::now() < deadline) {
+         get_thread_runtime().get_time() < deadline) {
     status = send_block();
   }
   if (!status) has_failed = true;
@@ -163,7 +164,7 @@ Status EventSender::send_block(std::string_view lines, std::atomic<bool>& has_fa
 Result<Acknowledgement> EventSender::wait_for_acknowledgement(std::string_view last_line) {
   if (is_verification_pending()) return make_unverified_error();
   const auto deadline =
-      std::chrono::steady_clock::now() + std::max(retry_duration_, kMinAcknowledgementTimeout);
+      get_thread_runtime().get_time() + std::max(retry_duration_, kMinAcknowledgementTimeout);
   // `last_line` may repeat an earlier event. A request without events returns the positions.
   for (std::string_view body = last_line;; body = {}) {
     const Result<std::string> reply =
@@ -177,13 +178,13 @@ Result<Acknowledgement> EventSender::wait_for_acknowledgement(std::string_view l
     const Acknowledgement result{document["acknowledged_seq"].get_uint64(),
                                  document["epoch"].get_uint64()};
     if (result.acknowledged_seq >= accepted_seq_) return result;
-    if (std::chrono::steady_clock::now() > deadline) {
+    if (get_thread_runtime().get_time() > deadline) {
       return make_error(ErrorCode::kDeadlineExceeded,
                         "DEADLINE_EXCEEDED: the stream has accepted seq {}, but has saved only "
                         "seq {}; sending the events again is safe",
                         accepted_seq_, result.acknowledged_seq);
     }
-    std::this_thread::sleep_for(kAcknowledgementPollInterval);
+    get_thread_runtime().sleep_for(kAcknowledgementPollInterval);
   }
 }
 

@@ -21,15 +21,24 @@ struct HttpEndpoint {
 // Parses [http[s]://]HOST[:PORT][/PREFIX]. For https, an empty `ca_path` uses the system's store.
 Result<HttpEndpoint> parse_endpoint(std::string_view url, const std::string& ca_path = {});
 
-class HttpClient {
+// The simulation implements the same interface.
+class HttpTransport {
  public:
-  explicit HttpClient(HttpEndpoint endpoint);
-  ~HttpClient();
+  virtual ~HttpTransport() = default;
 
   // Returns a response of any status, without its headers. A transport failure is kUnavailable, a
   // timeout kDeadlineExceeded and an untrusted certificate kUnauthenticated.
+  virtual Result<HttpResponse> send_request(std::string_view method, std::string_view target,
+                                            std::string_view body, Duration timeout) = 0;
+};
+
+class HttpClient final : public HttpTransport {
+ public:
+  explicit HttpClient(HttpEndpoint endpoint);
+  ~HttpClient() override;
+
   Result<HttpResponse> send_request(std::string_view method, std::string_view target,
-                                    std::string_view body, Duration timeout);
+                                    std::string_view body, Duration timeout) override;
 
  private:
   class Connection;

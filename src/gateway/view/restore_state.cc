@@ -1,5 +1,6 @@
 #include "gateway/view/restore_state.h"
 
+#include "base/defect.h"
 #include "base/text.h"
 
 namespace epochgraph {
@@ -37,6 +38,7 @@ std::optional<RestoreRecord> find_restore_record(const TimelineView& timeline) {
 std::optional<Epoch> find_first_readable_epoch(const TimelineView& timeline) {
   const std::optional<Epoch> restore_epoch = find_restore_epoch(timeline);
   const std::optional<Epoch> load_epoch = find_load_epoch(timeline);
+  if (is_defect_injected(Defect::kReadPartialRestore) && load_epoch > Epoch()) return load_epoch;
   return restore_epoch && load_epoch ? std::max(restore_epoch, load_epoch) : std::nullopt;
 }
 

@@ -1,4 +1,5 @@
 #include "kafka/client/gap_verifier.h"
+#include "io/thread_runtime.h"
 
 namespace epochgraph {
 namespace {
@@ -13,8 +14,11 @@ constexpr std::size_t kMaxScannedBytes = std::size_t{8} << 20;
 
 }  // namespace
 
-GapVerifier::GapVerifier(SourceDefinition definition, absl::AnyInvocable<bool()> is_stopped)
-    : definition_(std::move(definition)), is_stopped_(std::move(is_stopped)) {
+GapVerifier::GapVerifier(const KafkaClientFactory& create_client, SourceDefinition definition,
+                         absl::AnyInvocable<bool()> is_stopped)
+    : create_client_(create_client),
+      definition_(std::move(definition)),
+      is_stopped_(std::move(is_stopped)) {
   definition_.properties["queued.min.messages"] = "1000";
   definition_.properties["consume.callback.max.messages"] = "1";
 }
@@ -22,7 +26,7 @@ GapVerifier::GapVerifier(SourceDefinition definition, absl::AnyInvocable<bool()>
 Status GapVerifier::connect_client() {
   client_.reset();
   next_offsets_.clear();
-  auto client = KafkaClient::create_client(definition_, IsolationLevel::kReadUncommitted);
+  auto client = create_client_(definition_, IsolationLevel::kReadUncommitted, kKafkaRequestTimeout);
   RETURN_IF_ERROR(client);
   client_ = *std::move(client);
   client_->trust_in_sync_sets();
@@ -81,7 +85,7 @@ Status GapVerifier::verify_gap(std::int64_t first_offset, const TopicEntry& next
 Result<GapVerifier::GapScan> GapVerifier::scan_gap(std::int64_t first_offset,
                                                    const TopicEntry& next_entry) {
   const bool ends_at_message = next_entry.kind == TopicEntry::Kind::kMessage;
-  const std::int64_t end_offset = next_entry.next_offset - (ends_at_message ? 1 : 0);
+  const std::int64_t end_offset = next_entry.get_offset();
   std::int64_t& next_offset = next_offsets_[next_entry.partition];
   GapScan scan;
   std::size_t byte_count = 0;
@@ -108,8 +112,8 @@ Result<GapVerifier::GapScan> GapVerifier::scan_gap(std::int64_t first_offset,
 }
 
 Result<LogRecord> GapVerifier::wait_for_record(std::size_t partition) {
-  const auto deadline = std::chrono::steady_clock::now() + kRecordTimeout;
-  while (!is_stopped_() && std::chrono::steady_clock::now() < deadline) {
+  const auto deadline = get_thread_runtime().get_time() + kRecordTimeout;
+  while (!is_stopped_() && get_thread_runtime().get_time() < deadline) {
     const Result<std::optional<LogRecord>> record = client_->poll_record(partition, kPollTimeout);
     RETURN_IF_ERROR(record);
     if (*record) return **record;
@@ -119,7 +123,7 @@ Result<LogRecord> GapVerifier::wait_for_record(std::size_t partition) {
 }
 
 Status GapVerifier::update_cleanup_policy() {
-  const auto now = std::chrono::steady_clock::now();
+  const auto now = get_thread_runtime().get_time();
   if (now < cleanup_policy_expiry_) return {};
   Result<TopicSettings> settings = client_->fetch_topic_settings();
   if (!settings && settings.get_error().code != ErrorCode::kForbidden) return settings.get_error();

@@ -14,8 +14,9 @@ namespace epochgraph {
 
 class GapVerifier {
  public:
-  // `definition` has the prefetch limits of one partition.
-  GapVerifier(SourceDefinition definition, absl::AnyInvocable<bool()> is_stopped);
+  // `definition` has the prefetch limits of one partition. `create_client` outlives the verifier.
+  GapVerifier(const KafkaClientFactory& create_client, SourceDefinition definition,
+              absl::AnyInvocable<bool()> is_stopped);
 
   bool is_connected() const { return client_ != nullptr; }
   // Starts the scans of these partitions together. Each later start waits for the running fetch.
@@ -38,12 +39,13 @@ class GapVerifier {
   Status update_cleanup_policy();
   bool may_be_compacted() const;
 
+  const KafkaClientFactory& create_client_;
   SourceDefinition definition_;
   absl::AnyInvocable<bool()> is_stopped_;
   std::unique_ptr<KafkaClient> client_;               // Created at the first gap.
   std::map<std::size_t, std::int64_t> next_offsets_;  // Of the partitions that are being read.
   std::optional<std::string> cleanup_policy_;         // Absent without the permission to read it.
-  std::chrono::steady_clock::time_point cleanup_policy_expiry_;
+  MonotonicTime cleanup_policy_expiry_;
 };
 
 }  // namespace epochgraph

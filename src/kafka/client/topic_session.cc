@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "base/defect.h"
+#include "io/thread_runtime.h"
 #include "kafka/state/client_properties.h"
 
 namespace epochgraph {
@@ -20,30 +22,27 @@ constexpr std::int64_t kUnresolvedOffset = -1;
 // A leader that is cut off from its controller reports no error, and no successor.
 constexpr Duration kLeaderRefreshInterval = 1s;
 
-TopicEntry convert_message(std::size_t partition, KafkaMessage message) {
-  TopicEntry entry{.partition = partition, .next_offset = message->offset};
-  if (message->err == RD_KAFKA_RESP_ERR_NO_ERROR) {
-    ++entry.next_offset;
-    entry.timestamp = rd_kafka_message_timestamp(message.get(), nullptr);
-    if (message->payload != nullptr)
-      entry.value.emplace(static_cast<const char*>(message->payload), message->len);
-    if (message->key != nullptr)
-      entry.key.emplace(static_cast<const char*>(message->key), message->key_len);
-    entry.anchor = {message->offset, rd_kafka_message_leader_epoch(message.get()),
-                    compute_fingerprint(*message)};
-  } else {
-    entry.kind =
-        message->err == RD_KAFKA_RESP_ERR__PARTITION_EOF ? Kind::kEndOfPartition : Kind::kError;
+// Takes the buffer of a `message` of the kind kMessage.
+TopicEntry convert_message(std::size_t partition, KafkaMessage& message) {
+  if (message.kind != KafkaMessage::Kind::kMessage) {
+    const bool is_end = message.kind == KafkaMessage::Kind::kEndOfPartition;
+    return {is_end ? Kind::kEndOfPartition : Kind::kError, partition, message.offset};
   }
-  entry.message = std::move(message);
-  return entry;
+  return {.partition = partition,
+          .next_offset = message.offset + 1,
+          .timestamp = message.timestamp,
+          .value = message.value,
+          .key = message.key,
+          .anchor = {message.offset, message.leader_epoch,
+                     compute_fingerprint(message.timestamp, message.value.value_or(""))},
+          .buffer = std::move(message.buffer)};
 }
 
 }  // namespace
 
 Result<TopicDescription> TopicSession::connect_clients() {
   Result<std::unique_ptr<KafkaClient>> client =
-      KafkaClient::create_client(definition_, IsolationLevel::kReadUncommitted);
+      create_client_(definition_, IsolationLevel::kReadUncommitted, kKafkaRequestTimeout);
   RETURN_IF_ERROR(client);
   lookup_client_ = *std::move(client);
   lookup_client_->trust_in_sync_sets();
@@ -53,8 +52,8 @@ Result<TopicDescription> TopicSession::connect_clients() {
   SourceDefinition definition = definition_;
   can_fetch_more_ = divide_queue_limits(
       definition.properties, std::max<std::size_t>(*partition_count, 1), min_fetch_share_);
-  gap_verifier_.emplace(definition, std::move(is_stopped_));
-  client = KafkaClient::create_client(definition, IsolationLevel::kReadCommitted);
+  gap_verifier_.emplace(create_client_, definition, std::move(is_stopped_));
+  client = create_client_(definition, IsolationLevel::kReadCommitted, kKafkaRequestTimeout);
   RETURN_IF_ERROR(client);
   fetch_client_ = *std::move(client);
   fetch_client_->trust_in_sync_sets();
@@ -131,7 +130,7 @@ Result<PartitionOffsets> TopicSession::start_partitions(
 std::optional<TopicEntry> TopicSession::poll_entry(std::size_t partition) {
   if (partitions_[partition].is_omitted) return std::nullopt;
   while (true) {
-    KafkaMessage message = fetch_client_->poll_message(partition);
+    std::optional<KafkaMessage> message = fetch_client_->poll_message(partition);
     // The next session compares the ids, and names them.
     if (fetch_client_->has_identity_changed()) {
       return TopicEntry{.kind = Kind::kError,
@@ -141,9 +140,12 @@ std::optional<TopicEntry> TopicSession::poll_entry(std::size_t partition) {
     }
     if (!message) return std::nullopt;
     ++polled_count_;
-    polled_bytes_ += kRecordHeaderBytes + message->key_len + message->len;
-    TopicEntry entry = convert_message(partition, std::move(message));
-    const Result<bool> is_new = verify_entry(entry);
+    polled_bytes_ +=
+        kRecordHeaderBytes + message->key.value_or("").size() + message->value.value_or("").size();
+    TopicEntry entry = convert_message(partition, *message);
+    const Result<bool> is_new = entry.kind == Kind::kError
+                                    ? diagnose_fetch_error(partition, *message)
+                                    : verify_entry(entry);
     if (!is_new)
       return TopicEntry{.kind = Kind::kError, .partition = partition, .status = is_new.get_error()};
     if (*is_new) return entry;
@@ -155,9 +157,8 @@ bool TopicSession::has_diverged(std::size_t partition) const {
 }
 
 Result<bool> TopicSession::verify_entry(TopicEntry& entry) {
-  if (entry.kind == Kind::kError) return diagnose_fetch_error(entry.partition, *entry.message);
   Partition& partition = partitions_[entry.partition];
-  const std::int64_t offset = entry.message->offset;
+  const std::int64_t offset = entry.get_offset();
   if (offset < partition.next_offset) {
     RETURN_IF_ERROR(verify_repeated_entry(entry));
     return false;
@@ -187,7 +188,8 @@ Result<bool> TopicSession::verify_entry(TopicEntry& entry) {
 
 Status TopicSession::verify_gap(const TopicEntry& entry) {
   Partition& partition = partitions_[entry.partition];
-  if (partition.has_removed_message || !gap_verifier_) return {};
+  if (partition.has_removed_message || !gap_verifier_ || is_defect_injected(Defect::kPassOffsetGap))
+    return {};
   if (!gap_verifier_->is_connected()) {
     // The first gap of `entry`'s partition gets a scan of its own, whose verdict is final.
     std::map<std::size_t, std::int64_t> first_offsets;
@@ -220,7 +222,7 @@ Status TopicSession::verify_repeated_entry(const TopicEntry& entry) {
     partition.preceding_anchor = entry.anchor;
     return {};
   }
-  const bool is_at_anchor = entry.message->offset == anchor->offset;
+  const bool is_at_anchor = entry.get_offset() == anchor->offset;
   if (is_end) {
     // The anchor was truncated, or a new leader's high watermark lags. Its epoch decides.
     if (!is_at_anchor) return {};
@@ -236,18 +238,17 @@ Status TopicSession::verify_repeated_entry(const TopicEntry& entry) {
                                    entry.anchor.offset));
 }
 
-Error TopicSession::diagnose_fetch_error(std::size_t partition, const rd_kafka_message_t& message) {
+Error TopicSession::diagnose_fetch_error(std::size_t partition, const KafkaMessage& message) {
   Error error = make_error(ErrorCode::kUnavailable, "cannot read partition {}: {}", partition,
-                           sanitize_broker_text(rd_kafka_message_errstr(&message)));
+                           sanitize_broker_text(message.error_text));
   // The batch has passed its checksum, so a retry would fail in the same way.
-  if (message.err == RD_KAFKA_RESP_ERR__BAD_COMPRESSION) {
+  if (message.kind == KafkaMessage::Kind::kBadCompression) {
     return make_error(kHaltCode,
                       "{}; if the batch at offset {} is larger than the property "
                       "receive.message.max.bytes after decompression, raise that",
                       error.message, message.offset);
   }
-  // This code means an offset out of range, or a leader epoch that ends before the offset.
-  if (message.err != RD_KAFKA_RESP_ERR__AUTO_OFFSET_RESET) return error;
+  if (message.kind != KafkaMessage::Kind::kOffsetOutOfRange) return error;
   const Partition& state = partitions_[partition];
   const Result<std::int64_t> earliest_offset =
       lookup_client_->fetch_offset(LogBoundary::kEarliest, partition);
@@ -278,7 +279,7 @@ Error TopicSession::record_divergence(std::size_t partition, std::string_view ev
 }
 
 void TopicSession::wait_for_entries(Duration timeout) {
-  if (const auto now = std::chrono::steady_clock::now();
+  if (const auto now = get_thread_runtime().get_time();
       now - leader_refresh_time_ >= kLeaderRefreshInterval) {
     leader_refresh_time_ = now;
     fetch_client_->refresh_leaders();
@@ -289,7 +290,7 @@ void TopicSession::wait_for_entries(Duration timeout) {
 }
 
 Result<bool> TopicSession::has_regained_leader() {
-  const auto now = std::chrono::steady_clock::now();
+  const auto now = get_thread_runtime().get_time();
   if (now - leader_check_time_ < kLeaderRefreshInterval) return false;
   leader_check_time_ = now;
   if (std::ranges::none_of(partitions_, &Partition::is_omitted)) return false;

@@ -4,8 +4,6 @@
 // behind a record batch that it cannot decode.
 #pragma once
 
-#include <chrono>
-
 #include "kafka/client/fetch_sizer.h"
 #include "kafka/client/gap_verifier.h"
 #include "kafka/client/topic_entry.h"
@@ -14,10 +12,12 @@ namespace epochgraph {
 
 class TopicSession {
  public:
-  // Records what it learns about the topic in `binding`. The first two arguments outlive it.
-  TopicSession(const SourceDefinition& definition, TopicBinding& binding,
-               absl::AnyInvocable<bool()> is_stopped, std::size_t min_fetch_share = 0)
-      : definition_(definition),
+  // Records what it learns about the topic in `binding`. The first three arguments outlive it.
+  TopicSession(const KafkaClientFactory& create_client, const SourceDefinition& definition,
+               TopicBinding& binding, absl::AnyInvocable<bool()> is_stopped,
+               std::size_t min_fetch_share = 0)
+      : create_client_(create_client),
+        definition_(definition),
         binding_(binding),
         is_stopped_(std::move(is_stopped)),
         min_fetch_share_(min_fetch_share) {}
@@ -62,9 +62,10 @@ class TopicSession {
   Status verify_gap(const TopicEntry& entry);
   Status verify_repeated_entry(const TopicEntry& entry);
   bool has_diverged(std::size_t partition) const;
-  Error diagnose_fetch_error(std::size_t partition, const rd_kafka_message_t& message);
+  Error diagnose_fetch_error(std::size_t partition, const KafkaMessage& message);
   Error record_divergence(std::size_t partition, std::string_view evidence);
 
+  const KafkaClientFactory& create_client_;
   const SourceDefinition& definition_;
   TopicBinding& binding_;
   absl::AnyInvocable<bool()> is_stopped_;  // Until it moves to `gap_verifier_`.
@@ -76,8 +77,8 @@ class TopicSession {
   std::unique_ptr<KafkaClient> fetch_client_;
   std::unique_ptr<KafkaClient> lookup_client_;  // Its requests never wait behind a fetch.
   std::vector<Partition> partitions_;
-  std::chrono::steady_clock::time_point leader_refresh_time_;
-  std::chrono::steady_clock::time_point leader_check_time_;
+  MonotonicTime leader_refresh_time_;
+  MonotonicTime leader_check_time_;
 };
 
 }  // namespace epochgraph

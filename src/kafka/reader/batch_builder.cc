@@ -1,5 +1,6 @@
 #include "kafka/reader/batch_builder.h"
 
+#include "base/defect.h"
 #include "model/record.h"
 
 namespace epochgraph {
@@ -21,7 +22,10 @@ PartitionBatch& BatchBuilder::extend_batch(std::size_t partition, std::int64_t n
 void BatchBuilder::add_message(const TopicEntry& message, const EventBatch& events,
                                std::span<const std::size_t> matched_entries) {
   PartitionBatch& batch = extend_batch(message.partition, message.next_offset, message.anchor);
-  batch.records += events.records;
+  if (!is_defect_injected(Defect::kLoseKafkaMessage) || message.next_offset % 16 != 0)
+    batch.records += events.records;
+  if (is_defect_injected(Defect::kRepeatKafkaMessage) && message.next_offset % 16 == 0)
+    batch.records += events.records;
   batch.event_count += events.event_count;
   batch.tombstone_count += message.value ? 0 : 1;
   for (const std::size_t index : matched_entries) {

@@ -3,6 +3,7 @@
 // Threads: the reader's. The pool starts its own when it first gets a long chunk.
 #pragma once
 
+#include <condition_variable>
 #include <span>
 #include <thread>
 

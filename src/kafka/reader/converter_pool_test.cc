@@ -15,7 +15,7 @@ TEST(ConverterPoolTest, AgreesWithOneConverterUnderEachSchema) {
   std::vector<TopicEntry> entries(values.size());
   for (std::size_t index = 0; index < values.size(); ++index)
     entries[index].value = values[index] = index % 100 == 7 ? "?" : std::to_string(index);
-  const ReaderChannel channel(0, [](const ReaderEvent&) {});
+  const ReaderChannel channel(get_thread_runtime(), 0, [](const ReaderEvent&) {});
   ConverterPool pool(definition, channel, 3);
   MessageConverter converter(definition);
   // The schemas give "rank" different ids.

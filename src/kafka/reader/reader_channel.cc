@@ -12,26 +12,28 @@ void ReaderChannel::confirm_catalog(CatalogPtr catalog) {
   const std::lock_guard lock(mutex_);
   catalog_ = std::move(catalog);
   is_catalog_confirmed_ = true;
-  condition_.notify_all();
+  condition_->notify_all();
 }
 
 void ReaderChannel::release_bytes(std::size_t byte_count) {
   const std::lock_guard lock(mutex_);
-  if (pending_bytes_ >= max_pending_bytes_ || pending_bytes_ == byte_count) condition_.notify_all();
+  if (pending_bytes_ >= max_pending_bytes_ || pending_bytes_ == byte_count)
+    condition_->notify_all();
   pending_bytes_ -= byte_count;
 }
 
 void ReaderChannel::request_stop() {
   const std::lock_guard lock(mutex_);
   is_stopped_ = true;
-  condition_.notify_all();
+  condition_->notify_all();
 }
 
 void ReaderChannel::post_batch(PartitionBatch batch) {
   std::unique_lock lock(mutex_);
-  condition_.wait(lock, [&] {
-    return is_stopped_ || pending_bytes_ == 0 || pending_bytes_ < max_pending_bytes_;
-  });
+  condition_->wait_until(
+      lock,
+      [&] { return is_stopped_ || pending_bytes_ == 0 || pending_bytes_ < max_pending_bytes_; },
+      std::nullopt);
   pending_bytes_ += batch.get_byte_count();
   lock.unlock();
   post_event(std::move(batch));
@@ -39,7 +41,7 @@ void ReaderChannel::post_batch(PartitionBatch batch) {
 
 bool ReaderChannel::wait_until_batches_are_accepted() {
   std::unique_lock lock(mutex_);
-  condition_.wait(lock, [&] { return is_stopped_ || pending_bytes_ == 0; });
+  condition_->wait_until(lock, [&] { return is_stopped_ || pending_bytes_ == 0; }, std::nullopt);
   return !is_stopped_;
 }
 
@@ -51,7 +53,7 @@ CatalogPtr ReaderChannel::get_catalog() const {
 CatalogPtr ReaderChannel::fetch_confirmed_catalog() {
   post_event(CatalogRequest());
   std::unique_lock lock(mutex_);
-  condition_.wait(lock, [&] { return is_stopped_ || is_catalog_confirmed_; });
+  condition_->wait_until(lock, [&] { return is_stopped_ || is_catalog_confirmed_; }, std::nullopt);
   return std::exchange(is_catalog_confirmed_, false) ? catalog_ : nullptr;
 }
 
@@ -72,7 +74,7 @@ void ReaderChannel::set_partition_count(std::size_t partition_count) {
 
 bool ReaderChannel::sleep_for(Duration duration) {
   std::unique_lock lock(mutex_);
-  return !condition_.wait_for(lock, duration, [&] { return is_stopped(); });
+  return !condition_->wait_until(lock, [&] { return is_stopped(); }, duration);
 }
 
 }  // namespace epochgraph

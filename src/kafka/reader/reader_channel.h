@@ -6,13 +6,13 @@
 #include <absl/functional/any_invocable.h>
 
 #include <atomic>
-#include <condition_variable>
 #include <cstdint>
 #include <mutex>
 #include <string>
 #include <variant>
 #include <vector>
 
+#include "io/thread_runtime.h"
 #include "kafka/reader/quarantine.h"
 #include "kafka/state/source_records.h"
 
@@ -68,8 +68,11 @@ using ReaderEvent = std::variant<PartitionBatch, MonitorReport, ReaderReport, To
 class ReaderChannel {
  public:
   // `post_event` passes an event to the event loop, in order, from any thread.
-  ReaderChannel(std::size_t max_pending_bytes, absl::AnyInvocable<void(ReaderEvent)> post_event)
-      : max_pending_bytes_(max_pending_bytes), post_event_(std::move(post_event)) {}
+  ReaderChannel(ThreadRuntime& runtime, std::size_t max_pending_bytes,
+                absl::AnyInvocable<void(ReaderEvent)> post_event)
+      : max_pending_bytes_(max_pending_bytes),
+        post_event_(std::move(post_event)),
+        condition_(runtime.create_condition_variable()) {}
 
   // For the event loop.
   void publish_view(CatalogPtr catalog, Epoch newest_epoch);
@@ -104,7 +107,7 @@ class ReaderChannel {
   std::atomic<std::size_t> max_batch_bytes_ = SIZE_MAX;
 
   mutable std::mutex mutex_;
-  std::condition_variable condition_;
+  const std::unique_ptr<ConditionVariable> condition_;
   CatalogPtr catalog_;
   Epoch newest_epoch_;
   std::size_t pending_bytes_ = 0;

@@ -32,8 +32,10 @@ Error make_resume_request() { return {kHaltCode, ""}; }
 
 class TopicReader {
  public:
-  TopicReader(SourceState source, std::vector<PartitionCursor> cursors, ReaderChannel& channel)
-      : source_(std::move(source)),
+  TopicReader(const KafkaClientFactory& create_client, SourceState source,
+              std::vector<PartitionCursor> cursors, ReaderChannel& channel)
+      : create_client_(create_client),
+        source_(std::move(source)),
         halted_message_(find_halted_message(source_.lease.halt_cause)),
         posted_binding_(source_.binding),
         cursors_(std::move(cursors)),
@@ -93,8 +95,8 @@ class TopicReader {
     RETURN_IF_ERROR(set_catalog(channel_.fetch_confirmed_catalog()));
     if (!source_.lease.halt_cause.empty() && !halted_message_) return make_resume_request();
     TopicSession session(
-        source_.definition, source_.binding, [this] { return channel_.is_stopped(); },
-        fetch_sizer_.get_min_share());
+        create_client_, source_.definition, source_.binding,
+        [this] { return channel_.is_stopped(); }, fetch_sizer_.get_min_share());
     fetch_sizer_.start_session();
     RETURN_IF_ERROR(start_partitions(session));
     bool is_verified = false;
@@ -244,6 +246,7 @@ class TopicReader {
     }
   }
 
+  const KafkaClientFactory& create_client_;
   SourceState source_;
   const std::optional<MessagePosition> halted_message_;  // Then only this message is read.
   TopicBinding posted_binding_;
@@ -275,16 +278,17 @@ Result<EndOffsetSample> sample_end_offsets(KafkaClient& client, ReaderChannel& c
 
 }  // namespace
 
-void run_topic_reader(SourceState source, std::vector<PartitionCursor> cursors,
-                      ReaderChannel& channel) {
-  TopicReader(std::move(source), std::move(cursors), channel).read_topic();
+void run_topic_reader(const KafkaClientFactory& create_client, SourceState source,
+                      std::vector<PartitionCursor> cursors, ReaderChannel& channel) {
+  TopicReader(create_client, std::move(source), std::move(cursors), channel).read_topic();
 }
 
-void run_end_offset_monitor(const SourceDefinition& definition, ReaderChannel& channel) {
+void run_end_offset_monitor(const KafkaClientFactory& create_client,
+                            const SourceDefinition& definition, ReaderChannel& channel) {
   do {
     // Committed messages behind an open transaction cannot be read yet, and must count as lag.
     const Result<std::unique_ptr<KafkaClient>> client =
-        KafkaClient::create_client(definition, IsolationLevel::kReadUncommitted);
+        create_client(definition, IsolationLevel::kReadUncommitted, kKafkaRequestTimeout);
     if (!client) {
       channel.post_event(MonitorReport{client.get_error()});
       continue;

@@ -1,9 +1,8 @@
 #include "tools/backup/backup_snapshot.h"
 
-#include <sodium.h>
-
 #include "base/codec.h"
 #include "base/json_writer.h"
+#include "io/thread_runtime.h"
 #include "kafka/state/source_backup.h"
 #include "model/schema_json.h"
 #include "rpc/stream_state_messages.h"
@@ -15,12 +14,7 @@ namespace {
 // Short against kEpochLeaseDuration, so that a lease survives a gateway that stops answering.
 constexpr Duration kRenewalInterval = 2s;
 constexpr Duration kRenewalTimeout = 3s;
-
-std::uint64_t generate_lease_id() {
-  std::uint64_t id = 0;
-  randombytes_buf(&id, sizeof(id));
-  return id;
-}
+constexpr Duration kRetryDelay = 200ms;
 
 // Sets no max_staleness_ms, which a halted or lagging source would fail.
 void wait_until_closed(ApiClient& client, Epoch epoch) {
@@ -73,10 +67,23 @@ RestoreStatus fetch_restore_status(ApiClient& client, Duration retry_duration) {
       get_or_throw(client.send_with_retries({"GET", "/v1/restore"}, retry_duration))));
 }
 
+// A gateway answers /v1/status from its own view, which after a restart has the first version.
 ClusterVersion fetch_cluster_version(ApiClient& client, Duration retry_duration) {
-  const JsonDocument status(
-      get_or_throw(client.send_with_retries({"GET", "/v1/status"}, retry_duration)));
-  return static_cast<ClusterVersion>(status["cluster_version"].get_uint64().value());
+  ThreadRuntime& runtime = get_thread_runtime();
+  for (const MonotonicTime deadline = runtime.get_time() + retry_duration;;
+       runtime.sleep_for(kRetryDelay)) {
+    const Epoch committed_epoch = fetch_restore_status(client, retry_duration).epoch;
+    const JsonDocument status(
+        get_or_throw(client.send_with_retries({"GET", "/v1/status"}, retry_duration)));
+    const Epoch status_epoch(status["committed_epoch"].get_uint64().value());
+    if (status_epoch >= committed_epoch)
+      return static_cast<ClusterVersion>(status["cluster_version"].get_uint64().value());
+    if (runtime.get_time() > deadline) {
+      throw_error(ErrorCode::kUnavailable,
+                  "the gateway's status is of epoch {}, but epoch {} is committed", status_epoch,
+                  committed_epoch);
+    }
+  }
 }
 
 BackupManifest fetch_closed_snapshot(ApiClient& client, Duration retry_duration,
@@ -86,23 +93,23 @@ BackupManifest fetch_closed_snapshot(ApiClient& client, Duration retry_duration,
     throw_error(ErrorCode::kInvalidRequest,
                 "the cluster's restore is incomplete, so a backup would lack data");
   }
-  const auto deadline = std::chrono::steady_clock::now() + retry_duration;
+  const auto deadline = get_thread_runtime().get_time() + retry_duration;
   while (true) {
     Result<BackupManifest> manifest =
         catch_error([&] { return try_fetch_snapshot(client, status.epoch, includes_sources); });
     if (manifest && status.record) manifest->extension.gaps = status.record->gaps;
     if (manifest || !is_retryable(manifest.get_error().code) ||
-        std::chrono::steady_clock::now() > deadline) {
+        get_thread_runtime().get_time() > deadline) {
       return get_or_throw(std::move(manifest));
     }
     client.select_next_url();
-    std::this_thread::sleep_for(200ms);
+    get_thread_runtime().sleep_for(kRetryDelay);
   }
 }
 
 BackupLease::BackupLease(const ClientOptions& options, Epoch epoch,
                          const std::vector<PartitionId>& partitions)
-    : lease_id_(generate_lease_id()),
+    : lease_id_(get_thread_runtime().generate_random()),
       epoch_(epoch),
       partitions_(partitions.begin(), partitions.end()) {
   ApiClient first_client(options);
@@ -111,27 +118,24 @@ BackupLease::BackupLease(const ClientOptions& options, Epoch epoch,
   for (const std::string& url : options.urls) {
     ClientOptions single_url_options = options;
     single_url_options.urls = {url};
-    renewal_threads_.emplace_back(
-        [this, client = ApiClient(single_url_options)](const std::stop_token& stop_token) mutable {
-          renew_lease(client, stop_token);
-        });
+    renewal_threads_.push_back(get_thread_runtime().start_thread(
+        [this, client = ApiClient(single_url_options)]() mutable { renew_lease(client); }));
   }
 }
 
 BackupLease::~BackupLease() {
-  {
-    const std::lock_guard lock(mutex_);
-    partitions_.clear();
-  }
-  for (std::jthread& thread : renewal_threads_) thread.request_stop();
+  const std::lock_guard lock(mutex_);
+  partitions_.clear();
+  is_stopped_ = true;
+  stop_condition_->notify_all();
 }
 
-void BackupLease::renew_lease(ApiClient& client, const std::stop_token& stop_token) {
-  while (!stop_token.stop_requested()) {
+void BackupLease::renew_lease(ApiClient& client) {
+  for (bool is_stopped = false; !is_stopped;) {
     // If renewals keep failing, the exports fail too and report it.
     (void)send_lease(client);
     std::unique_lock lock(mutex_);
-    stop_condition_.wait_for(lock, stop_token, kRenewalInterval, [] { return false; });
+    is_stopped = stop_condition_->wait_until(lock, [&] { return is_stopped_; }, kRenewalInterval);
   }
   // It has no partitions by now, which ends it.
   (void)send_lease(client);

@@ -1,18 +1,17 @@
 // Chooses the epoch of a backup and keeps it readable. Errors are thrown as ErrorException.
 #pragma once
 
-#include <condition_variable>
 #include <mutex>
 #include <set>
-#include <thread>
 
+#include "io/thread_runtime.h"
 #include "tools/api_client.h"
 #include "tools/backup/backup_files.h"
 
 namespace epochgraph {
 
 RestoreStatus fetch_restore_status(ApiClient& client, Duration retry_duration);
-// The gateway's view, which is current after fetch_restore_status.
+// At least the version that was committed before the call.
 ClusterVersion fetch_cluster_version(ApiClient& client, Duration retry_duration);
 
 // Returns the epoch that is newest now, once it is closed, with its schema and the states of its
@@ -33,14 +32,16 @@ class BackupLease {
 
  private:
   Status send_lease(ApiClient& client);
-  void renew_lease(ApiClient& client, const std::stop_token& stop_token);
+  void renew_lease(ApiClient& client);
 
   const std::uint64_t lease_id_;
   const Epoch epoch_;
   std::mutex mutex_;
-  std::condition_variable_any stop_condition_;
+  const std::unique_ptr<ConditionVariable> stop_condition_ =
+      get_thread_runtime().create_condition_variable();
+  bool is_stopped_ = false;           // Guarded by mutex_.
   std::set<PartitionId> partitions_;  // Guarded by mutex_.
-  std::vector<std::jthread> renewal_threads_;
+  std::vector<std::unique_ptr<Thread>> renewal_threads_;
 };
 
 }  // namespace epochgraph

@@ -87,7 +87,8 @@ void BulkLoad::wait_for_other_load(std::string_view own_stream) {
   ProgressWait build_wait(wait_timeout_);
   LoadStatus status = fetch_status();
   if (is_other_load_active(status, own_stream))
-    fmt::print(stderr, "Waiting for the bulk load {}.\n", quote_text(status.stream));
+    get_thread_runtime().print_diagnostic(
+        fmt::format("Waiting for the bulk load {}.", quote_text(status.stream)));
   for (; is_other_load_active(status, own_stream); status = fetch_status()) {
     status.problems.push_back(
         fmt::format("if the command of the bulk load {} has stopped, run it again, or discard the "

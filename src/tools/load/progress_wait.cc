@@ -2,7 +2,7 @@
 
 #include <CLI/CLI.hpp>
 #include <algorithm>
-#include <thread>
+#include "base/result.h"
 
 namespace epochgraph {
 namespace {
@@ -22,7 +22,7 @@ void add_wait_option(CLI::App& command, std::uint32_t& wait_seconds) {
 
 void ProgressWait::sleep_until_next_poll(const std::string& subject,
                                          const std::vector<std::string>& problems) {
-  const Clock::time_point now = Clock::now();
+  const MonotonicTime now = get_thread_runtime().get_time();
   std::string description = subject;
   for (const std::string& problem : problems) description += "\n  " + problem;
   if (std::exchange(subject_, subject) != subject) progress_time_ = now;
@@ -32,10 +32,10 @@ void ProgressWait::sleep_until_next_poll(const std::string& subject,
   }
   if (now - report_time_ >= kReportInterval) {
     report_time_ = now;
-    fmt::print(stderr, "Waiting for {}\n", description);
+    get_thread_runtime().print_diagnostic("Waiting for " + description);
   }
   // Polling lengthens the wait by at most a tenth.
-  std::this_thread::sleep_for(
+  get_thread_runtime().sleep_for(
       std::clamp<Duration>((now - start_time_) / 10, kMinPollInterval, kMaxPollInterval));
 }
 

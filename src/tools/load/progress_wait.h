@@ -1,12 +1,11 @@
 // Paces the polling of a wait for other processes, reports its cause, and ends it if it stalls.
 #pragma once
 
-#include <chrono>
 #include <cstdint>
 #include <string>
 #include <vector>
 
-#include "base/time.h"
+#include "io/thread_runtime.h"
 
 namespace CLI {
 class App;
@@ -30,12 +29,10 @@ class ProgressWait {
                              const std::vector<std::string>& problems = {});
 
  private:
-  using Clock = std::chrono::steady_clock;
-
   const Duration timeout_;
-  const Clock::time_point start_time_ = Clock::now();
-  Clock::time_point progress_time_ = start_time_;
-  Clock::time_point report_time_ = start_time_;
+  const MonotonicTime start_time_ = get_thread_runtime().get_time();
+  MonotonicTime progress_time_ = start_time_;
+  MonotonicTime report_time_ = start_time_;
   std::string subject_;
 };
 

@@ -20,7 +20,7 @@ COUNT_QUERY = "MATCH (a:A) RETURN count(a)"
 
 @pytest.fixture(scope="module")
 def backups(start_module_cluster, tmp_path_factory) -> Path:
-    """The directories `damaged` with one node, `intact` with two, and its `damaged_copy`."""
+    """`damaged` has one node, `intact` and its `damaged_copy` two, and `extended` a new label."""
     cluster = start_module_cluster(**LAYOUT)
     client = cluster.create_client()
     client.put_schema({"nodes": {"A": {"id": "int"}}})
@@ -28,6 +28,8 @@ def backups(start_module_cluster, tmp_path_factory) -> Path:
     for index, name in enumerate(["damaged", "intact"]):
         client.append_events([upsert_node(("A", index))])
         run_command("backup", "--url", cluster.get_url(), "--to", directory / name)
+    client.put_schema({"nodes": {"A": {"id": "int"}, "B": {"id": "int"}}})
+    run_command("backup", "--url", cluster.get_url(), "--to", directory / "extended")
     cluster.stop_nodes()
     shutil.copytree(directory / "intact", directory / "damaged_copy")
     for path in directory.glob("damaged*/*.nodes"):
@@ -87,6 +89,31 @@ def test_verified_backup_replaces_a_restore_without_data(start_cluster, backups)
     begin_unverified_restore(client, b"epochgraph-restore-a")
     run_command("restore", "--from", backups / "intact", "--url", cluster.get_url())
     assert client.fetch_rows(COUNT_QUERY) == [[2]]
+
+
+class DelayingProxy(HoldingProxy):
+    """Delivers the held replies instead of dropping them."""
+
+    def hold_reply_if_due(self, target: str) -> bool:
+        super().hold_reply_if_due(target)
+        return False
+
+
+def test_replaced_restore_leaves_the_schema_unchanged(start_cluster, backups: Path) -> None:
+    cluster = start_cluster(**LAYOUT)
+    client = cluster.create_client()
+    command = [BINARY, "restore", "--from", backups / "extended", "--url"]
+    with (
+        DelayingProxy(client.address, "/v1/schema", 0) as proxy,
+        subprocess.Popen([*command, proxy.url]) as replaced_restore,
+    ):
+        try:
+            proxy.wait_for_held_reply()
+            run_command("restore", "--from", backups / "intact", "--url", cluster.get_url())
+        finally:
+            proxy.drop_held_replies()
+    assert replaced_restore.returncode == 1
+    assert list(client.send_request("GET", "/v1/schema").body["nodes"]) == ["A"]
 
 
 def test_second_run_keeps_the_recorded_first_epoch(start_cluster):

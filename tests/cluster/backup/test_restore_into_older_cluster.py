@@ -40,7 +40,7 @@ class OlderClusterHandler(ForwardingHandler):
 
     def do_GET(self) -> None:
         if self.path == "/v1/status":
-            return self.send_json(200, {"cluster_version": 2})
+            return self.send_json(200, {"cluster_version": 2, "committed_epoch": 2**53})
         self.forward_request()
 
     def do_POST(self) -> None:

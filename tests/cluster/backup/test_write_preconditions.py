@@ -95,7 +95,7 @@ def run_producer(address: str, stream: str, events: list[dict]) -> Iterator[thre
 
 def test_restore_with_restarts_and_live_producers_loses_nothing(start_cluster, backup_directory):
     cluster = start_cluster(partitions=2, replicas=1)
-    interrupt_restore(cluster, backup_directory, "/v1/schema", 1)
+    interrupt_restore(cluster, backup_directory, "/v1/restore/positions", 0)
     updates = [upsert_node(("Account", index), risk=7) for index in range(ACCOUNT_COUNT)]
     reply = post_to_starting_gateway(cluster, "flags", updates)
     assert reply.status == 503 and "restore" in reply.body

@@ -1,0 +1,364 @@
+#include "tools/backup/restore.h"
+
+#include <xxhash.h>
+
+#include <map>
+#include <span>
+
+#include "base/codec.h"
+#include "base/text.h"
+#include "io/thread_runtime.h"
+#include "model/schema_json.h"
+#include "rpc/stream_state_messages.h"
+#include "sequencer/admission/stream_state.h"
+#include "tools/backup/backup_contents.h"
+#include "tools/backup/backup_snapshot.h"
+#include "tools/backup/graph_restorer.h"
+#include "tools/json_document.h"
+
+namespace epochgraph {
+namespace {
+
+// Leaves room for the old cluster's later epochs if this machine's clock contradicts the backup.
+constexpr std::uint64_t kMinEpochJump = std::uint64_t{1} << 40;
+// Exceeds the epochs of 0.2.0, which added kMinEpochJump at each restore, for 16 generations.
+constexpr std::uint64_t kClockEpochOffset = 16 * kMinEpochJump;
+
+// The clock in microseconds plus a constant, so that a later restore has higher epochs whichever
+// backup it loads: a cluster makes at most one epoch per millisecond. The result is below 2^53,
+// which JavaScript clients need, until about the year 2250.
+Epoch choose_first_epoch(const BackupManifest& manifest) {
+  const auto count_microseconds_since = [](TimestampMs time) {
+    const auto elapsed = std::chrono::system_clock::now().time_since_epoch() / 1us - time * 1000;
+    return static_cast<std::uint64_t>(std::max<std::int64_t>(elapsed, 0));
+  };
+  const std::uint64_t backup_age_us =
+      count_microseconds_since(get_or_throw(parse_timestamp(manifest.epoch_time)));
+  const Epoch clock_epoch(count_microseconds_since(0) + kClockEpochOffset);
+  // Ten times the epochs that the old cluster can have made since the backup.
+  if (backup_age_us > 0 && clock_epoch > manifest.epoch + backup_age_us / 100) return clock_epoch;
+  return std::max(manifest.epoch + kMinEpochJump + backup_age_us, clock_epoch);
+}
+
+std::string get_stream_name(const BackupManifest& manifest) {
+  const std::string bytes = encode_to_string(manifest);
+  return fmt::format("{}{:016x}", kRestoreStreamPrefix, XXH3_64bits(bytes.data(), bytes.size()));
+}
+
+class Restore {
+ public:
+  explicit Restore(const RestoreOptions& options)
+      : options_(options),
+        retry_duration_(options.retry_seconds * 1s),
+        client_(options.client),
+        manifest_(read_backup_manifest(options.directory)),
+        stream_(get_stream_name(manifest_)),
+        first_epoch_(choose_first_epoch(manifest_)),
+        graph_(options.get_load_options(), stream_, manifest_.schema_json) {}
+
+  const BackupManifest& get_manifest() const { return manifest_; }
+
+  // Returns a closed epoch that has the whole backup.
+  Epoch run_steps() {
+    const RestoreStatus status = fetch_restore_status(client_, retry_duration_);
+    if (options_.shard.count > 1) require_fourth_version("--shard-count");
+    if (manifest_.uses_fourth_version_features()) require_fourth_version("this backup");
+    const bool is_resumed = has_own_record(status);
+    if (is_resumed && status.is_complete) check_positions_are_unchanged();
+    if (options_.shard.index > 0) return run_other_shard();
+    if (is_resumed) {
+      get_thread_runtime().print_diagnostic(status.is_complete
+                                                ? "This backup has already been restored."
+                                                : "Resuming an earlier restore of this backup.");
+    }
+    // Before the verification, which takes long: the empty graph must not look like the result.
+    const bool is_registered = (!is_resumed || !status.is_complete) && begin_restore(false);
+    std::optional<BackupContents> contents;
+    const Status verification = catch_error([&] {
+      contents.emplace(options_.directory, manifest_, options_.thread_count, options_.shard);
+      if (contents->has_suppressions()) require_fourth_version("a backup with suppressed ids");
+    });
+    if (!verification && is_registered) {
+      (void)send_conditional_write(
+          {"DELETE", "/v1/restore", fmt::format("{}/{}", stream_, first_epoch_)});
+    }
+    get_or_throw(verification);
+    if (!has_own_record(fetch_restore_status(client_, retry_duration_))) begin_restore(true);
+
+    return run_resumable_steps([&] { return load_backup(*contents); });
+  }
+
+ private:
+  static Epoch run_resumable_steps(absl::FunctionRef<Epoch()> run_steps) {
+    const Result<Epoch> epoch = catch_error([&] { return run_steps(); });
+    if (epoch || epoch.get_error().code == ErrorCode::kInvalidSchema) return get_or_throw(epoch);
+    throw_error(epoch.get_error().code,
+                "{}\nThe restore is incomplete; run the same command again to resume it.",
+                epoch.get_error().message);
+  }
+
+  Epoch run_other_shard() {
+    const auto is_complete = [&] {
+      const RestoreStatus status = fetch_restore_status(client_, retry_duration_);
+      if (!status.record || has_own_record(status)) return status.is_complete;
+      throw_error(ErrorCode::kInvalidRequest,
+                  "the cluster has the restore of another backup than {}", options_.directory);
+    };
+    const BackupContents contents(options_.directory, manifest_, options_.thread_count,
+                                  options_.shard);
+    return run_resumable_steps([&] {
+      ProgressWait wait(options_.wait_seconds * 1s);
+      while (!is_complete() && !graph_.has_bulk_load())
+        wait.sleep_until_next_poll("shard 0 to begin the load");
+      if (!is_complete()) {
+        const Status status = catch_error([&] { graph_.load_graph(contents); });
+        if (!status && !is_complete()) get_or_throw(status);
+      }
+      while (!is_complete()) wait.sleep_until_next_poll("shard 0 to complete the restore");
+      return post_command("completion", RestoreCompletion{stream_, graph_.fetch_position()});
+    });
+  }
+
+  void require_fourth_version(std::string_view subject) {
+    const ClusterVersion version = fetch_cluster_version(client_, retry_duration_);
+    if (version >= kFourthClusterVersion) return;
+    throw_error(
+        ErrorCode::kInvalidRequest,
+        "{} needs cluster version {}, but the cluster has version {}; upgrade all its nodes",
+        subject, kFourthClusterVersion, version);
+  }
+
+  bool has_own_record(const RestoreStatus& status) const {
+    return status.record && status.record->stream == stream_;
+  }
+
+  // The write conflicts with that of a concurrent restore, and after a change of leader with its
+  // own first delivery. The gateway derives it anew for each request.
+  Result<std::string> send_conditional_write(const ApiRequest& request) {
+    constexpr int kMinAttemptCount = 10;
+    const auto deadline = get_thread_runtime().get_time() + retry_duration_;
+    for (int attempt = 1;; ++attempt) {
+      Result<std::string> reply = client_.send_with_retries(request, retry_duration_);
+      if (reply || reply.get_error().code != ErrorCode::kSequenceConflict ||
+          (attempt >= kMinAttemptCount && get_thread_runtime().get_time() > deadline)) {
+        return reply;
+      }
+      get_thread_runtime().sleep_for(10ms);
+    }
+  }
+
+  Epoch load_backup(const BackupContents& contents) {
+    const RestoreStatus status = fetch_restore_status(client_, retry_duration_);
+    if (!has_own_record(status)) {
+      throw_error(ErrorCode::kInvalidRequest, "this restore was cancelled or replaced by another");
+    }
+    RestoreCompletion completion{.stream = stream_, .sources = manifest_.sources};
+    // The gateway then takes the definitions from the metadata; together they may exceed a request.
+    if (!manifest_.extension.source_metadata.empty()) {
+      for (SavedSource& source : completion.sources) source.definition_json.clear();
+    }
+    const auto complete_restore = [&] { return post_command("completion", completion); };
+    if (!status.is_complete) {
+      const Result<Epoch> epoch = catch_error([&] {
+        if (!graph_.has_bulk_load()) prepare_cluster(status.record->gaps.back().first_epoch);
+        completion.last_seq = graph_.load_graph(contents);
+        restore_streams();
+        restore_source_metadata();
+        return complete_restore();
+      });
+      // The steps are refused once a concurrent run with this backup has completed them.
+      if (epoch || epoch.get_error().code != ErrorCode::kInvalidRequest) return get_or_throw(epoch);
+      // That completion may be uncommitted. This command has no effect, and returns after it.
+      (void)catch_error([&] { advance_positions({}); });
+      const RestoreStatus current = fetch_restore_status(client_, retry_duration_);
+      if (!has_own_record(current) || !current.is_complete) return get_or_throw(epoch);
+    }
+    completion.last_seq = graph_.fetch_position();
+    return complete_restore();
+  }
+
+  // Returns the closed epoch from which the command holds.
+  template <typename Body>
+  Epoch post_command(std::string_view name, const Body& body) {
+    const JsonDocument reply(get_or_throw(client_.send_with_retries(
+        {"POST", fmt::format("/v1/restore/{}", name), encode_to_string(body)}, retry_duration_)));
+    return Epoch(reply["epoch"].get_uint64());
+  }
+
+  // With `stream_` in it, the leader refuses `command` if another restore has replaced this one.
+  void advance_positions(AdvancePositions command) {
+    command.streams.push_back({stream_});
+    post_command("positions", command);
+  }
+
+  // A repeated restore succeeds only while the cluster still has exactly the backup's graph.
+  void check_positions_are_unchanged() {
+    std::map<std::string_view, std::uint64_t> saved_positions;
+    for (const BackupStream& saved : manifest_.streams)
+      saved_positions[saved.stream] = saved.position;
+    const BackupManifest snapshot = fetch_closed_snapshot(client_, retry_duration_, false);
+    for (const BackupStream& current : snapshot.streams) {
+      if (current.position == saved_positions[current.stream]) continue;
+      throw_error(ErrorCode::kInvalidRequest,
+                  "the cluster is not empty: this backup was already restored into it, and its "
+                  "stream {} has since advanced from position {} to {}; restore into a new one",
+                  quote_text(current.stream), saved_positions[current.stream], current.position);
+    }
+  }
+
+  // Without hidden and dropped definitions.
+  Schema fetch_declared_schema() {
+    return get_or_throw(parse_schema_json(
+        get_or_throw(client_.send_with_retries({"GET", "/v1/schema"}, retry_duration_))));
+  }
+
+  bool is_declared_as_in_backup(const Schema& schema) const {
+    return format_declared_schema_json(schema) ==
+           format_declared_schema_json(get_or_throw(parse_schema_json(manifest_.schema_json)));
+  }
+
+  // A restore that began on 0.2.0 did not protect the schema, by whose ids records are stored.
+  void check_schema() {
+    if (is_declared_as_in_backup(fetch_declared_schema())) return;
+    throw_error(ErrorCode::kInvalidSchema,
+                "the cluster's schema was changed during the restore; restore into a new cluster");
+  }
+
+  // Returns whether this run is registered, and so may send a cancellation.
+  bool begin_restore(bool is_verified) {
+    RestoreRequest request{{stream_, manifest_.extension.gaps}, manifest_.schema_json};
+    request.record.gaps.push_back({manifest_.epoch, first_epoch_});
+    if (!is_verified) request.is_unverified.value = true;
+    const Result<std::string> reply =
+        send_conditional_write({"PUT", "/v1/restore", encode_to_string(request)});
+    if (!reply && reply.get_error().code == ErrorCode::kInvalidRequest) {
+      const RestoreStatus status = fetch_restore_status(client_, retry_duration_);
+      // A concurrent run with this backup may have restored streams since the last status.
+      if (has_own_record(status)) return false;
+      // A gateway of 0.2.0 refuses `is_unverified`, which has no effect without a record. With one,
+      // the request has to wait for the verification.
+      if (!is_verified && reply.get_error().message.find("binary format") != std::string::npos) {
+        return !status.record && begin_restore(true);
+      }
+    }
+    get_or_throw(reply);
+    return true;
+  }
+
+  void prepare_cluster(Epoch first_epoch) {
+    const bool has_records = graph_.fetch_position() > 0;
+    // The bulk load sets the schema only for the recorded restore. A PUT has no such condition, so
+    // a retry could change the schema after the completion.
+    if (!has_records && fetch_cluster_version(client_, retry_duration_) >= kFourthClusterVersion) {
+      if (const Schema schema = fetch_declared_schema();
+          schema != Schema() && !is_declared_as_in_backup(schema))
+        get_thread_runtime().print_diagnostic(
+            "note: the backup's schema replaces that of the empty cluster");
+      return advance_positions({first_epoch});
+    }
+    if (!has_records) {
+      get_or_throw(
+          client_.send_with_retries({"PUT", "/v1/schema", manifest_.schema_json}, retry_duration_));
+    }
+    // Also with loaded records: a restore that began on 0.1.0 has only now recorded `first_epoch`.
+    advance_positions({first_epoch});
+    check_schema();
+  }
+
+  void restore_streams() {
+    const ClusterVersion version = fetch_cluster_version(client_, retry_duration_);
+    AdvancePositions command;
+    std::size_t byte_count = 0;
+    for (const BackupStream& saved : manifest_.streams) {
+      if (byte_count >= kStreamStatePageBytes) {
+        send_stream_states(std::exchange(command, {}));
+        byte_count = 0;
+      }
+      command.streams.push_back({saved.stream, saved.position, saved.state});
+      if (version < kFourthClusterVersion && !saved.state.empty()) {
+        command.streams.back().state =
+            get_or_throw(decode_from_string<StreamState>(saved.state)).encode_for_version(version);
+      }
+      byte_count += sizeof(saved) + saved.stream.size() + saved.state.size();
+    }
+    send_stream_states(std::move(command));
+  }
+
+  // Divides a `command` that exceeds the gateway's max_request_bytes. A single state then keeps
+  // only the hashes of the events that every stream compares.
+  void send_stream_states(AdvancePositions command) {
+    const Status status = catch_error([&] { advance_positions(command); });
+    if (status || status.get_error().code != ErrorCode::kRequestTooLarge) {
+      return get_or_throw(status);
+    }
+    if (command.streams.size() > 1) {
+      const auto middle = command.streams.begin() + std::ssize(command.streams) / 2;
+      send_stream_states({.streams = {command.streams.begin(), middle}});
+      return send_stream_states({.streams = {middle, command.streams.end()}});
+    }
+    for (SavedStream& saved : command.streams) {
+      auto state = get_or_throw(decode_from_string<StreamState>(saved.state));
+      state.limit_window(StreamState::kMinWindowSize);
+      saved.state = encode_to_string(state);
+    }
+    advance_positions(std::move(command));
+  }
+
+  void restore_source_metadata() {
+    std::vector<MetadataUpdate> page;
+    std::size_t byte_count = 0;
+    for (const MetadataUpdate& entry : manifest_.extension.source_metadata) {
+      if (byte_count >= kStreamStatePageBytes) {
+        send_source_metadata(std::exchange(page, {}));
+        byte_count = 0;
+      }
+      page.push_back(entry);
+      byte_count += entry.key.size() + (entry.value ? entry.value->size() : 0);
+    }
+    if (!page.empty()) send_source_metadata(page);
+  }
+
+  // Halves `entries` until they fit the gateway's max_request_bytes.
+  void send_source_metadata(std::span<const MetadataUpdate> entries) {
+    const Result<Epoch> epoch = catch_error([&] {
+      return post_command("sources",
+                          RestoreSourceMetadata{stream_, {entries.begin(), entries.end()}});
+    });
+    if (epoch) return;
+    if (epoch.get_error().code != ErrorCode::kRequestTooLarge || entries.size() == 1) {
+      throw ErrorException(epoch.get_error());
+    }
+    send_source_metadata(entries.first(entries.size() / 2));
+    send_source_metadata(entries.subspan(entries.size() / 2));
+  }
+
+  const RestoreOptions& options_;
+  const Duration retry_duration_;
+  ApiClient client_;
+  const BackupManifest manifest_;
+  const std::string stream_;
+  // Also identifies this run. An earlier run's record keeps its own first epoch.
+  const Epoch first_epoch_;
+  GraphRestorer graph_;
+};
+
+}  // namespace
+
+bool abort_restore(const RestoreOptions& options) {
+  const Duration retry_duration = options.retry_seconds * 1s;
+  ApiClient client(options.client);
+  const RestoreStatus status = fetch_restore_status(client, retry_duration);
+  if (!status.record) return false;
+  if (BulkLoad load(options.get_load_options());
+      load.fetch_status().stream == status.record->stream)
+    load.abort_load();
+  get_or_throw(client.send_with_retries({"DELETE", "/v1/restore"}, retry_duration));
+  return true;
+}
+
+RestoreResult restore_backup(const RestoreOptions& options) {
+  Restore restore(options);
+  return {restore.run_steps(), restore.get_manifest()};
+}
+
+}  // namespace epochgraph
