@@ -13,7 +13,7 @@ FaultInjector::FaultInjector(Simulator& simulator, SimulatedCluster& cluster, Wo
   sequencer_with_wrong_clock_ = random_.draw_element(sequencers);
 }
 
-void FaultInjector::start_faults(std::string_view required_kind) {
+std::span<const FaultInjector::FaultKind> FaultInjector::get_fault_kinds() {
   static constexpr auto kKinds = std::to_array<FaultKind>({
       {"kill_server", &FaultInjector::kill_server},
       {"cut_server_power", &FaultInjector::cut_server_power},
@@ -44,10 +44,24 @@ void FaultInjector::start_faults(std::string_view required_kind) {
       {"limit_memory", &FaultInjector::limit_memory},
       {"limit_disk_space", &FaultInjector::limit_disk_space},
   });
+  return kKinds;
+}
+
+void FaultInjector::start_selected_faults(std::span<const std::string> kind_names) {
+  for (const std::string& name : kind_names) {
+    const auto kind = std::ranges::find(get_fault_kinds(), name, &FaultKind::name);
+    if (kind == get_fault_kinds().end()) throw std::invalid_argument("unknown fault " + name);
+    enabled_kinds_.push_back(*kind);
+  }
+  start_faults();
+}
+
+void FaultInjector::start_faults(std::string_view required_kind) {
   while (enabled_kinds_.empty()) {
-    std::ranges::copy_if(kKinds, std::back_inserter(enabled_kinds_), [&](const FaultKind& kind) {
-      return random_.draw_bool(0.35) || kind.name == required_kind;
-    });
+    std::ranges::copy_if(get_fault_kinds(), std::back_inserter(enabled_kinds_),
+                         [&](const FaultKind& kind) {
+                           return random_.draw_bool(0.35) || kind.name == required_kind;
+                         });
   }
   mean_interval_ = random_.draw_duration(200ms, 1500ms);
   is_active_ = true;
@@ -109,11 +123,13 @@ Duration FaultInjector::draw_fault_duration() {
   return random_.draw_duration(0ms, random_.draw_bool(0.7) ? 1s : 5s);
 }
 
-void FaultInjector::schedule_repair(std::function<void()> repair) {
+void FaultInjector::schedule_repair(std::function<void()> repair, Duration min_delay) {
   pending_repairs_[++repair_count_] = std::move(repair);
-  simulator_.scheduler.schedule_task(draw_fault_duration(), [this, index = repair_count_] {
-    if (auto entry = pending_repairs_.extract(index)) entry.mapped()();
-  });
+  simulator_.scheduler.schedule_task(min_delay + draw_fault_duration(),
+                                     [this, index = repair_count_] {
+                                       if (auto entry = pending_repairs_.extract(index))
+                                         entry.mapped()();
+                                     });
 }
 
 void FaultInjector::schedule_restart(ServerId id) {
@@ -222,27 +238,36 @@ bool FaultInjector::cut_all_power_with_slow_disks() {
 }
 
 // The sequencers cannot learn the closed epoch from the replicas until the partition returns.
-bool FaultInjector::restart_without_partition() {
+void FaultInjector::restart_with_late_partition(Duration min_delay) {
   const std::vector<ServerId> replicas =
       random_.draw_element(cluster_.get_topology().partitions).replicas;
   for (const ServerDescriptor& server : cluster_.get_topology().servers) {
     simulator_.get_server(server.id).cut_power();
     if (std::ranges::count(replicas, server.id) == 0) cluster_.restart_server(server.id);
   }
-  schedule_repair([this, replicas] {
-    for (const ServerId id : replicas) schedule_restart(id);
-  });
+  schedule_repair(
+      [this, replicas] {
+        for (const ServerId id : replicas) schedule_restart(id);
+      },
+      min_delay);
+}
+
+bool FaultInjector::restart_without_partition() {
+  restart_with_late_partition(0s);
   return true;
 }
 
 // A write that an acknowledgement has not waited for is durable a few milliseconds later.
 bool FaultInjector::restart_after_acknowledgement() {
   const auto restore_disks = [this] { set_disk_latency(MachineConditions().max_disk_latency); };
-  set_disk_latency(30ms);
+  for (const ServerId id : cluster_.get_topology().get_sequencers())
+    simulator_.get_server(id).conditions.max_disk_latency = 30ms;
   schedule_repair(restore_disks);
   workload_.run_after_acknowledgement([=, this] {
     restore_disks();
-    if (is_active_) restart_without_partition();
+    if (!is_active_) return;
+    restart_with_late_partition(3s);  // Longer than the election.
+    workload_.send_default_reads();
   });
   return true;
 }

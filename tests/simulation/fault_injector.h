@@ -24,6 +24,8 @@ class FaultInjector {
   // Injects a random subset of the kinds of fault, so that runs differ in character.
   // The subset includes `required_kind`.
   void start_faults(std::string_view required_kind = {});
+  // Injects only faults of these kinds.
+  void start_selected_faults(std::span<const std::string> kind_names);
   // Ends all faults and restarts all servers that are down.
   void stop_faults();
   // Asks a gateway for the status; the text is empty if every server is serving.
@@ -37,10 +39,12 @@ class FaultInjector {
     bool (FaultInjector::*inject)();  // Returns false if the fault is not possible now.
   };
 
+  static std::span<const FaultKind> get_fault_kinds();
   void inject_next_fault();
   ServerId draw_server();
   Duration draw_fault_duration();
-  void schedule_repair(std::function<void()> repair);
+  void schedule_repair(std::function<void()> repair, Duration min_delay = 0s);
+  void restart_with_late_partition(Duration min_delay);
   void schedule_restart(ServerId id);
   void set_disk_latency(Duration latency);
   bool begin_network_partition();

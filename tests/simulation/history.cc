@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <iterator>
 
+#include "rpc/metadata/restore_record.h"
 #include "simulator/simulated_loop.h"
 
 namespace epochgraph::simulation {
@@ -38,6 +39,35 @@ std::uint64_t get_value_before(const std::map<Key, std::uint64_t>& values, Key k
 
 }  // namespace
 
+History History::make_restored_history(Epoch epoch) const {
+  const EpochContents& contents = epochs_.at(epoch);
+  History restored(streams_.size(), retention_, features_);
+  restored.source_ = {.partitions = source_.partitions, .stop_epoch = epoch};
+  for (PartitionHistory& partition : restored.source_.partitions) partition.saved_position = 0;
+  restored.schema_versions_ = schema_versions_;
+  restored.schema_versions_.resize(contents.schema_version_count);
+  restored.epochs_[epoch] = contents;
+  restored.closed_epoch_ = epoch;
+  for (std::size_t index = 0; index < streams_.size(); ++index) {
+    const Stream& original = streams_[index];
+    Stream& stream = restored.streams_[index];
+    const std::uint64_t seq = contents.positions[index];
+    if (index < get_stream_count()) {
+      stream = {.events = original.events,
+                .request_ends = {seq},
+                .accepted_seqs = {{0s, seq}},
+                .acknowledged_seq = seq,
+                .loaded_seq = original.loaded_seq};
+      restored.truncate_events(index, seq);
+      stream.graphs.back() = original.graphs[seq];
+    } else {
+      stream = original;
+    }
+    stream.acknowledged_seqs = {{epoch, seq}};
+  }
+  return restored;
+}
+
 std::uint64_t History::get_accepted_seq(std::size_t stream) const {
   return get_value_before(streams_[stream].accepted_seqs, Duration::max());
 }
@@ -59,6 +89,12 @@ void History::append_event(std::size_t stream_index, const Event& event) {
   stream.effects.push_back(apply_event(event, features_, stream.graphs.back()));
   if (event.key.kind == ElementKind::kLinked || event.updates.contains(kTagIndex))
     stream.last_versioned_seq = stream.events.size();
+}
+
+void History::truncate_events(std::size_t stream, std::uint64_t last_seq) {
+  streams_[stream].events.resize(last_seq);
+  streams_[stream].effects.resize(last_seq);
+  streams_[stream].graphs.resize(last_seq + 1);
 }
 
 bool History::are_versioned_events_accepted() const {
@@ -121,7 +157,15 @@ void History::check_query_reply(const SentQuery& sent, const Result<QueryRespons
   EpochContents contents{label.epoch_time, std::vector<std::uint64_t>(streams_.size())};
   if (const std::size_t label_count = label.catalog->schema.labels.size(); label_count > 0)
     contents.schema_version_count = label_count - kFirstLabelCount + 1;
+  if (const std::optional<Violation> violation = source_.check_label(label, sent.send_time))
+    return report_violation(violation->kind, violation->description);
   for (const StreamSeq& position : label.positions) {
+    if (is_restore_stream(position.stream)) continue;
+    if (const auto partition = SourceHistory::parse_partition(position.stream)) {
+      contents.positions[get_stream_count() + *partition] =
+          source_.partitions[*partition].count_events_below(position.seq);
+      continue;
+    }
     const std::size_t stream = std::stoul(position.stream.substr(1));
     contents.positions[stream] = position.seq;
     if (!streams_[stream].request_ends.contains(position.seq)) {

@@ -10,31 +10,13 @@
 
 #include "gateway/ingest/ingest_types.h"
 #include "gateway/query/query_types.h"
+#include "tests/simulation/kafka/source_history.h"
 #include "tests/simulation/probe_queries.h"
 
 namespace epochgraph::simulation {
 
-enum class ViolationKind : std::uint8_t {
-  kWrongAnswer,
-  kInconsistentEpoch,  // One epoch with two contents, or contents that go backwards.
-  kLostEvent,
-  kSplitRequest,
-  kSessionOrder,
-  kForgottenClose,  // A gateway that started after an acknowledgement reads an older epoch.
-  kWrongAge,
-  kIgnoredOption,
-  kMissedDeadline,
-  kMinorityWrite,
-  kUnexpectedError,
-  kUnexpectedStop,
-  kLongTask,
-  kNoProgress,
-};
-
-struct Violation {
-  ViolationKind kind;
-  std::string description;
-};
+// How often a run has reached each fault or path.
+using CoverageCounts = std::map<std::string, std::uint64_t>;
 
 // A query request as its client sent it.
 struct SentQuery {
@@ -50,11 +32,21 @@ struct SentQuery {
 // Times are true simulation times.
 class History {
  public:
-  History(std::size_t stream_count, Duration retention, DataFeatures features = {})
-      : streams_(stream_count), retention_(retention), features_(features) {}
+  // The partitions of the topic are the streams from index `stream_count` on.
+  History(std::size_t stream_count, Duration retention, DataFeatures features = {},
+          std::size_t topic_partition_count = 0)
+      : streams_(stream_count + topic_partition_count), retention_(retention), features_(features) {
+    source_.partitions.resize(topic_partition_count);
+  }
+  // For a cluster with the backup of `epoch`, which a reply has reported. The producers' later
+  // events are discarded, and the topic keeps its messages.
+  History make_restored_history(Epoch epoch) const;
 
   static std::string get_stream_name(std::size_t index) { return "s" + std::to_string(index); }
-  std::size_t get_stream_count() const { return streams_.size(); }
+  // Without the partitions of the topic.
+  std::size_t get_stream_count() const { return streams_.size() - source_.partitions.size(); }
+  std::size_t count_node_numbers() const { return streams_.size() * kNodesPerStream; }
+  SourceHistory& get_source() { return source_; }
   std::uint64_t get_generated_seq(std::size_t stream) const {
     return streams_[stream].events.size();
   }
@@ -89,6 +81,7 @@ class History {
   std::uint64_t count_effects(EventEffect effect) const;
 
   void append_event(std::size_t stream, const Event& event);
+  void truncate_events(std::size_t stream, std::uint64_t last_seq);
   // Returns the body of a request with these events.
   std::string record_request(std::size_t stream, std::uint64_t first_seq, std::uint64_t last_seq);
   void check_stream_reply(std::size_t stream, const StreamProgress& progress, Duration now);
@@ -128,6 +121,7 @@ class History {
                   const QueryResult& result);
 
   std::vector<Stream> streams_;
+  SourceHistory source_;
   Duration retention_;
   DataFeatures features_;
   std::vector<SchemaVersion> schema_versions_ = {

@@ -40,7 +40,11 @@ int main(int argc, char** argv) {
   app.add_option("--threads", thread_count, "Seeds that run in parallel");
   app.add_option("--defect", options.defect, "Number of a Defect of base/defect.h to inject");
   app.add_option("--require", required_counts, "Coverage counts that must not be 0");
+  app.add_option("--faults", options.fault_kinds,
+                 "Inject only these kinds of fault into the cluster");
   app.add_flag("--no-faults", has_no_faults, "Inject no faults");
+  app.add_flag("--source-and-restore", options.has_source_and_restore,
+               "Give every seed a Kafka source and a restore");
   app.add_flag("--verbose", options.is_verbose, "Print the servers' logs")->excludes(count_option);
   CLI11_PARSE(app, argc, argv);
   options.has_faults = !has_no_faults;

@@ -4,9 +4,12 @@
 #include <spdlog/spdlog.h>
 
 #include "graph/adjacency/address_width.h"
+#include "tests/simulation/backup/restore_workload.h"
 #include "tests/simulation/bulk_loader.h"
 #include "tests/simulation/fault_injector.h"
 #include "tests/simulation/hub_workload.h"
+#include "tests/simulation/kafka/source_operator.h"
+#include "tests/simulation/kafka/topic_workload.h"
 #include "tests/simulation/schema_workload.h"
 
 namespace epochgraph::simulation {
@@ -14,6 +17,12 @@ namespace {
 
 constexpr Duration kFaultPhase = 10s;
 constexpr Duration kRecoveryTimeout = 20s;
+// Of a restore under faults, and of the clients after it.
+constexpr Duration kRestoreFaultPhase = 5s;
+constexpr Duration kRestoredClientPhase = 1s;
+// A request of a tool to a gateway that has lost its power times out after up to 35 s.
+constexpr Duration kToolTimeout = 35s + kRecoveryTimeout;
+constexpr std::size_t kMaxTopicPartitionCount = 3;
 // About 5 ms. A task is one message, timer or background step of an event loop.
 constexpr WorkBudget kMaxTaskWork = 500'000;
 
@@ -32,11 +41,14 @@ class SimulatedTimeSink final : public spdlog::sinks::base_sink<spdlog::details:
   const Scheduler& scheduler_;
 };
 
-ClusterShape draw_shape(Random& random, std::uint64_t seed) {
+ClusterShape draw_shape(Random& random, std::uint64_t seed,
+                        std::uint32_t excluded_partition_count) {
   ClusterShape shape;
   const std::uint32_t large_group_size = seed % 2 == 0 ? 6 : 5;
   shape.sequencer_count = random.draw_bool(0.7) ? 3 : large_group_size;
-  shape.partition_count = static_cast<std::uint32_t>(random.draw_integer(1, 5));
+  do {
+    shape.partition_count = static_cast<std::uint32_t>(random.draw_integer(1, 5));
+  } while (shape.partition_count == excluded_partition_count);
   shape.storage_count = static_cast<std::uint32_t>(
       random.draw_integer(3, std::min(3 * shape.partition_count, std::uint32_t{7})));
   return shape;
@@ -46,14 +58,17 @@ struct ScenarioFeatures {
   DataFeatures data;
   bool has_bulk_load = false;
   bool has_hub_proposals = false;
+  bool has_source = false;
+  bool has_mapping = false;
+  bool has_restore = false;
   bool needs_newest_version = false;
   bool has_all = false;
 };
 
 // Uses its own generator, so that a run without features does not depend on their number.
-ScenarioFeatures draw_features(std::uint64_t seed) {
-  Random random(~seed);
-  if (random.draw_bool(0.35)) return {};
+ScenarioFeatures draw_features(const ScenarioOptions& options) {
+  Random random(~options.seed);
+  if (random.draw_bool(0.35) && !options.has_source_and_restore) return {};
   const bool has_all = random.draw_bool(0.25);
   const auto draw_feature = [&](double probability) {
     return random.draw_bool(probability) || has_all;
@@ -65,6 +80,9 @@ ScenarioFeatures draw_features(std::uint64_t seed) {
                    .has_schema_changes = draw_feature(0.4)},
           .has_bulk_load = draw_feature(0.2),
           .has_hub_proposals = draw_feature(0.5),
+          .has_source = random.draw_bool(0.4) || options.has_source_and_restore,
+          .has_mapping = random.draw_bool(0.3),
+          .has_restore = random.draw_bool(0.3) || options.has_source_and_restore,
           .needs_newest_version = true,
           .has_all = has_all};
 }
@@ -76,13 +94,17 @@ constexpr auto kCombinedCounts = std::to_array<const char*>(
 
 class Scenario {
  public:
-  explicit Scenario(const ScenarioOptions& options, Simulator& simulator)
+  // With `origin`, whose phases have ended, this is the cluster into which its backups are
+  // restored.
+  Scenario(const ScenarioOptions& options, Simulator& simulator, const Scenario* origin = nullptr)
       : options_(options),
         simulator_(simulator),
-        settings_(draw_settings(simulator.random)),
-        shape_(draw_shape(simulator.random, options.seed)),
+        origin_(origin),
+        settings_(origin != nullptr ? origin->settings_ : draw_settings(simulator.random)),
+        shape_(draw_shape(simulator.random, options.seed,
+                          origin != nullptr ? origin->shape_.partition_count : 0)),
         history_(simulator.random.draw_integer(1, 2), settings_.sequencer.retention_ms * 1ms,
-                 features_.data),
+                 features_.data, features_.has_source ? kMaxTopicPartitionCount : 0),
         cluster_(simulator, history_, shape_, settings_),
         workload_(simulator, cluster_, history_),
         faults_(simulator, cluster_, workload_) {}
@@ -94,16 +116,21 @@ class Scenario {
         "simulation: {} sequencers, {} partitions on {} storage servers, links of {} bytes/s",
         shape_.sequencer_count, shape_.partition_count, shape_.storage_count,
         settings_.link_bytes_per_second);
-    if (prepare_cluster()) {
+    if (features_.has_source || features_.has_restore) apis_.install_apis();
+    if (origin_ != nullptr) {
+      run_restore_phases();
+    } else if (prepare_cluster()) {
       workload_.start_clients();
+      if (features_.has_source) start_source();
+      if (features_.has_restore) backups_.start_backups(kFaultPhase);
       if (features_.has_hub_proposals) hubs_.start_proposals();
       if (features_.data.has_schema_changes) schema_changes_.start_changes();
-      if (options_.has_faults) faults_.start_faults(features_.has_all ? "limit_memory" : "");
+      start_faults();
       run_until([] { return false; }, kFaultPhase / 4);
       // Every later SchemaVersion has the index.
       if (has_late_index() && !features_.data.has_schema_changes) workload_.put_schema(true, 1s);
       run_until([] { return false; }, kFaultPhase - kFaultPhase / 4);
-      faults_.stop_faults();
+      stop_faults();
       schema_changes_.stop_changes();
       check_recovery();
     } else {
@@ -118,11 +145,62 @@ class Scenario {
     return {history_.get_violation(), collect_coverage()};
   }
 
+  bool has_backups() const { return !backups_.get_backups().empty(); }
+
  private:
   // Such an index is added over existing values, so it needs a promotion.
   bool has_late_index() const { return options_.seed % 3 == 0; }
 
-  bool prepare_cluster() {
+  void start_source() {
+    producer_.start_producer(features_.has_mapping);
+    source_operator_.start_commands(features_.has_mapping);
+    if (options_.has_faults) producer_.start_faults();
+  }
+
+  void start_faults() {
+    if (!options_.has_faults) return;
+    if (options_.fault_kinds.empty()) {
+      faults_.start_faults(features_.has_all ? "limit_memory" : "");
+    } else {
+      faults_.start_selected_faults(options_.fault_kinds);
+    }
+    if (features_.has_source || features_.has_restore) apis_.start_faults();
+  }
+
+  void stop_faults() {
+    faults_.stop_faults();
+    apis_.stop_faults();
+    producer_.stop_faults();
+  }
+
+  void run_restore_phases() {
+    if (!wait_for_newest_version()) return report_no_progress("the cluster version did not rise");
+    topic_ = origin_->topic_;
+    restores_.start_restores(origin_->backups_.get_backups(), origin_->history_);
+    start_faults();
+    const auto has_ended = [&] { return !restores_.is_running(); };
+    if (!run_until(has_ended, kRestoreFaultPhase)) stop_faults();
+    if (!run_until(has_ended, kToolTimeout))
+      return report_no_progress("after the faults, a restore does not end: " +
+                                restores_.get_last_error());
+    if (history_.get_violation()) return;
+    restores_.adopt_restored_history();
+    workload_.start_clients();
+    if (features_.has_source && producer_.can_resume_from(restores_.get_restored_manifest())) {
+      start_source();
+      counts_["resumed_restored_sources"] += restores_.get_restored_manifest().sources.size();
+    } else if (!restores_.get_restored_manifest().sources.empty()) {
+      source_operator_.start_deletion();
+    }
+    run_until([] { return false; }, kRestoredClientPhase);
+    stop_faults();
+    check_recovery();
+    restores_.start_final_check();
+    if (!run_until(has_ended, kToolTimeout))
+      report_no_progress("the restored cluster does not answer");
+  }
+
+  bool wait_for_newest_version() {
     const auto has_newest_version = [this](ServerId id) {
       const CatalogPtr catalog = cluster_.find_gateway(id)->get_catalog();
       return catalog->version != Epoch() && catalog->cluster_version == kNewestClusterVersion;
@@ -130,7 +208,11 @@ class Scenario {
     const auto is_upgraded = [&] {
       return std::ranges::all_of(cluster_.get_gateway_ids(), has_newest_version);
     };
-    return (!features_.needs_newest_version || run_until(is_upgraded, kRecoveryTimeout)) &&
+    return run_until(is_upgraded, kRecoveryTimeout);
+  }
+
+  bool prepare_cluster() {
+    return (!features_.needs_newest_version || wait_for_newest_version()) &&
            workload_.put_schema(!has_late_index(), kRecoveryTimeout) &&
            (!features_.has_bulk_load || loader_.start_load(kRecoveryTimeout));
   }
@@ -158,12 +240,22 @@ class Scenario {
     if (!problems->empty()) return report_no_progress("after the faults: " + *problems);
     run_until([] { return false; }, 500ms);
     workload_.stop_new_events();
+    producer_.stop_producer();
+    source_operator_.begin_final_check();
     if (!run_until([&] { return workload_.are_all_events_acknowledged(); }, kRecoveryTimeout)) {
       return report_no_progress("after the faults, events are not acknowledged: " +
                                 workload_.get_last_ingest_error());
     }
-    if (!run_until([&] { return !schema_changes_.has_unacknowledged_change(); }, kRecoveryTimeout))
+    if (origin_ == nullptr &&
+        !run_until([&] { return !schema_changes_.has_unacknowledged_change(); }, kRecoveryTimeout))
       return report_no_progress("after the faults, a schema change is not acknowledged");
+    if (!run_until([&] { return !source_operator_.is_running(); }, kRecoveryTimeout)) {
+      return report_no_progress(
+          "after the faults, the source neither catches up nor halts as expected: " +
+          source_operator_.get_last_reply());
+    }
+    if (!run_until([&] { return !backups_.is_running(); }, kToolTimeout))
+      return report_no_progress("after the faults, a backup does not end");
     if (history_.get_violation()) return;
     // The final read moves megabytes of large values, more than a limited link does in its timeout.
     for (const ServerDescriptor& server : cluster_.get_topology().servers) {
@@ -178,6 +270,8 @@ class Scenario {
 
   std::map<std::string, std::uint64_t> collect_coverage() {
     std::map<std::string, std::uint64_t> counts = faults_.get_fault_counts();
+    counts.insert(counts_.begin(), counts_.end());
+    counts["lagging_source_replies"] = history_.get_source().lagging_reply_count;
     hubs_.add_coverage(counts);
     schema_changes_.add_coverage(counts);
     counts["bulk_loads"] = loader_.is_committed() ? 1 : 0;
@@ -209,7 +303,8 @@ class Scenario {
 
   ScenarioOptions options_;
   Simulator& simulator_;
-  const ScenarioFeatures features_ = draw_features(options_.seed);
+  const Scenario* origin_;
+  const ScenarioFeatures features_ = draw_features(options_);
   ClusterSettings settings_;
   ClusterShape shape_;
   History history_;
@@ -219,7 +314,30 @@ class Scenario {
   BulkLoader loader_{simulator_, cluster_, history_};
   HubWorkload hubs_{simulator_, cluster_};
   SchemaWorkload schema_changes_{simulator_, cluster_, history_};
+  CoverageCounts counts_;
+  SimulatedTopic topic_;
+  GatewayApis apis_{simulator_, cluster_, topic_};
+  TopicWorkload producer_{simulator_, cluster_, history_, topic_, counts_};
+  SourceOperator source_operator_{simulator_, apis_, history_, counts_};
+  BackupWorkload backups_{simulator_, apis_, history_, counts_};
+  RestoreWorkload restores_{simulator_, cluster_, apis_, history_, counts_};
 };
+
+ScenarioResult run_cluster(const ScenarioOptions& options, Simulator& simulator,
+                           const Scenario* origin) {
+  if (options.is_verbose) {
+    spdlog::default_logger()->sinks() = {std::make_shared<SimulatedTimeSink>(simulator.scheduler)};
+  }
+  Scenario scenario(options, simulator, origin);
+  ScenarioResult result = scenario.run_phases();
+  if (result.violation || !scenario.has_backups()) return result;
+  Simulator next_simulator(simulator.random.draw_bits());
+  next_simulator.scheduler.run_for(simulator.scheduler.get_elapsed_time() + 1s);
+  ScenarioResult next_result = run_cluster(options, next_simulator, &scenario);
+  for (const auto& [name, count] : result.coverage_counts)
+    next_result.coverage_counts[name] += count;
+  return next_result;
+}
 
 }  // namespace
 
@@ -227,12 +345,9 @@ ScenarioResult run_scenario(const ScenarioOptions& options) {
   has_full_width_addresses = true;
   injected_defect = options.defect;
   Simulator simulator(options.seed);
-  if (options.is_verbose) {
-    spdlog::default_logger()->sinks() = {std::make_shared<SimulatedTimeSink>(simulator.scheduler)};
-  }
   spdlog::default_logger()->set_level(options.is_verbose ? spdlog::level::debug
                                                          : spdlog::level::off);
-  ScenarioResult result = Scenario(options, simulator).run_phases();
+  ScenarioResult result = run_cluster(options, simulator, nullptr);
   if (options.is_verbose) spdlog::default_logger()->sinks().clear();
   injected_defect = Defect::kNone;
   return result;

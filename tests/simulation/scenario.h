@@ -15,6 +15,8 @@ struct ScenarioOptions {
   std::uint64_t seed = 0;
   Defect defect = Defect::kNone;
   bool has_faults = true;
+  std::vector<std::string> fault_kinds;  // Of the FaultInjector. If empty, the seed decides.
+  bool has_source_and_restore = false;   // Otherwise the seed decides.
   // Prints the servers' logs with simulated times. Only one such scenario may run at a time.
   bool is_verbose = false;
 };

@@ -13,14 +13,24 @@ TEST(ScenarioTest, SameSeedGivesSameRun) {
   }
 }
 
-class DefectTest : public testing::TestWithParam<Defect> {};
+TEST(ScenarioTest, SameSeedGivesSameRunWithSourceAndRestore) {
+  for (std::uint64_t seed = 0; seed < 3; ++seed) {
+    const ScenarioOptions options{.seed = seed, .has_source_and_restore = true};
+    const ScenarioResult first = run_scenario(options);
+    EXPECT_EQ(first.coverage_counts.at("restores"), 1U);
+    EXPECT_EQ(first.coverage_counts, run_scenario(options).coverage_counts) << seed;
+  }
+}
+
+class DefectTest : public testing::TestWithParam<ScenarioOptions> {};
 
 // A failed GRAPH_CHECK in a server is a detection too, so the search runs in a child process.
 TEST_P(DefectTest, IsDetected) {
   const auto search_for_violation = [] {
     for (std::uint64_t seed = 0; seed < 2000; ++seed) {
-      const std::optional<Violation> violation =
-          run_scenario({.seed = seed, .defect = GetParam()}).violation;
+      ScenarioOptions options = GetParam();
+      options.seed = seed;
+      const std::optional<Violation> violation = run_scenario(options).violation;
       GRAPH_CHECK(!violation || violation->kind == ViolationKind::kNoProgress, "seed {}: {}", seed,
                   violation->description);
     }
@@ -28,12 +38,33 @@ TEST_P(DefectTest, IsDetected) {
   EXPECT_DEATH(search_for_violation(), "check failed");
 }
 
-INSTANTIATE_TEST_SUITE_P(AllDefects, DefectTest,
-                         testing::Values(Defect::kAcknowledgeBeforeSync,
-                                         Defect::kSkipReverseEdgeDelete,
-                                         Defect::kApplyRepeatedBatch, Defect::kReadHopAtLatestEpoch,
-                                         Defect::kOrdinaryVoteAfterRollback,
-                                         Defect::kAcknowledgeUnrecordedClose));
+// Each search has only the faults and workloads that expose its defect.
+const std::vector<ScenarioOptions> kSearches = {
+    {.defect = Defect::kAcknowledgeBeforeSync, .fault_kinds = {"cut_all_power_with_slow_disks"}},
+    {.defect = Defect::kSkipReverseEdgeDelete, .has_faults = false},
+    {.defect = Defect::kApplyRepeatedBatch},
+    {.defect = Defect::kReadHopAtLatestEpoch, .has_faults = false},
+    {.defect = Defect::kOrdinaryVoteAfterRollback, .fault_kinds = {"forget_acknowledged_writes"}},
+    {.defect = Defect::kAcknowledgeUnrecordedClose,
+     .fault_kinds = {"restart_after_acknowledgement"}},
+    {.defect = Defect::kLoseKafkaMessage,
+     .fault_kinds = {"kill_server"},
+     .has_source_and_restore = true},
+    {.defect = Defect::kRepeatKafkaMessage,
+     .fault_kinds = {"kill_server"},
+     .has_source_and_restore = true},
+    {.defect = Defect::kPassOffsetGap,
+     .fault_kinds = {"kill_server"},
+     .has_source_and_restore = true},
+    {.defect = Defect::kIgnoreSourceLag,
+     .fault_kinds = {"kill_server"},
+     .has_source_and_restore = true},
+    {.defect = Defect::kReadPartialRestore,
+     .fault_kinds = {"kill_server"},
+     .has_source_and_restore = true},
+};
+
+INSTANTIATE_TEST_SUITE_P(AllDefects, DefectTest, testing::ValuesIn(kSearches));
 
 }  // namespace
 }  // namespace epochgraph::simulation

@@ -158,6 +158,7 @@ void SimulatedCluster::restart_server(ServerId id) {
   }
   workers_[id].clear();
   if (!status) return context.loop.stop_with_failure(status.get_error().message);
+  if (descriptor.is_gateway && gateway_start_handler_) gateway_start_handler_(id);
   if (descriptor.is_sequencer || settings_.max_worker_count == 0) return;
   const MainRoles roles = descriptor.is_gateway ? MainRoles{.gateway = gateways_[id]}
                                                 : MainRoles{.storage = storage_servers_[id]};

@@ -48,6 +48,10 @@ class SimulatedCluster {
                    absl::AnyInvocable<void(QueryFrontend&)> call);
   // Runs `call` on the gateway's loop, unless the gateway is down.
   void call_gateway(ServerId id, absl::AnyInvocable<void(Gateway&)> call);
+  // `handler` may add roles to each gateway process that starts from now on.
+  void set_gateway_start_handler(std::function<void(ServerId)> handler) {
+    gateway_start_handler_ = std::move(handler);
+  }
   // The running sequencers that believe that they lead.
   std::vector<ServerId> get_leaders();
 
@@ -77,6 +81,7 @@ class SimulatedCluster {
   Topology topology_;
   ClusterSettings settings_;
   std::vector<ServerId> gateway_ids_;
+  std::function<void(ServerId)> gateway_start_handler_;
   std::map<ServerId, Gateway*> gateways_;
   std::map<ServerId, std::vector<WorkerRoles*>> workers_;
   std::map<ServerId, Sequencer*> sequencers_;

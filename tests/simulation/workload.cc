@@ -51,10 +51,19 @@ void Workload::set_minority_gateway(std::optional<ServerId> gateway) {
   }
 }
 
+void Workload::send_default_reads() {
+  const ProbeQuery& query = *std::ranges::find(get_probe_queries(), "RETURN 1", &ProbeQuery::text);
+  for (const ServerId gateway : cluster_.get_gateway_ids()) {
+    send_query({.gateway = gateway},
+               {.options = {.timeout = 5s, .include_positions = true}, .queries = {&query}},
+               [](const Result<QueryResponse>&) {});
+  }
+}
+
 std::optional<std::string> Workload::verify_final_state() {
   SentQuery sent{.options = {.timeout = 1s, .max_staleness = 2s, .include_positions = true}};
   for (const ProbeQuery& query : get_probe_queries()) sent.queries.push_back(&query);
-  sent.numbers.resize(history_.get_stream_count() * kNodesPerStream);
+  sent.numbers.resize(history_.count_node_numbers());
   std::iota(sent.numbers.begin(), sent.numbers.end(), 0);
   for (std::size_t stream = 0; stream < history_.get_stream_count(); ++stream) {
     sent.options.min_positions.push_back(
@@ -196,7 +205,7 @@ void Workload::run_reader(std::size_t index) {
     sent.queries.push_back(&random.draw_element(queries));
   }
   const double share = random.draw_bool() ? 0.1 : 0.9;
-  for (std::size_t number = 0; number < history_.get_stream_count() * kNodesPerStream; ++number) {
+  for (std::size_t number = 0; number < history_.count_node_numbers(); ++number) {
     if (random.draw_bool(share)) sent.numbers.push_back(static_cast<std::int64_t>(number));
   }
   const bool is_ordered = !sent.options.at_epoch;

@@ -31,6 +31,9 @@ class Workload {
     acknowledgement_task_ = std::move(task);
   }
 
+  // Sends each gateway a query without options that needs no partition, and waits out an election.
+  void send_default_reads();
+
   // Sends every probe query through every gateway, and returns the first failure, if any.
   std::optional<std::string> verify_final_state();
 

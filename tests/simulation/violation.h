@@ -1,0 +1,31 @@
+// A broken promise that a checker has found.
+#pragma once
+
+#include <cstdint>
+#include <string>
+
+namespace epochgraph::simulation {
+
+enum class ViolationKind : std::uint8_t {
+  kWrongAnswer,
+  kInconsistentEpoch,  // One epoch with two contents, or contents that go backwards.
+  kLostEvent,
+  kSplitRequest,
+  kSessionOrder,
+  kForgottenClose,  // A gateway that started after an acknowledgement reads an older epoch.
+  kWrongAge,
+  kIgnoredOption,
+  kMissedDeadline,
+  kMinorityWrite,
+  kUnexpectedError,
+  kUnexpectedStop,
+  kLongTask,
+  kNoProgress,
+};
+
+struct Violation {
+  ViolationKind kind;
+  std::string description;
+};
+
+}  // namespace epochgraph::simulation
