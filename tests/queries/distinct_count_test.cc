@@ -85,6 +85,7 @@ TEST_P(DistinctCountTest, SimilarQueriesKeepTheirMeaning) {
            "MATCH (m:Merchant {id: 0})-[p]-(c) RETURN count(DISTINCT p), count(DISTINCT p.amount)",
            "MATCH (:Merchant {id: 0})<-[p:PAID]-(c) WHERE p.id IN [3, 3.0, null, 8, -1] RETURN "
            "p.id, c.id",
+           hub + "AND p.id = 3 RETURN m.id, count(DISTINCT p.amount)",
            hub + "WITH DISTINCT p.status AS status RETURN count(*)",
            "RETURN COUNT { " + hub + "RETURN DISTINCT p.declined }",
            hub + "AND p.id < 9 WITH collect(DISTINCT p.status) AS all RETURN size(all), all",

@@ -81,9 +81,10 @@ class PassPlanner {
         })) {
       return;
     }
-    // Any edge creates its group, even if it satisfies no condition.
-    if (!group_.keys.empty() &&
-        std::ranges::none_of(passes_, [](const Pass& pass) { return pass.ranges.empty(); })) {
+    // Any edge creates its group, even if it satisfies no condition or its property is null.
+    if (!group_.keys.empty() && std::ranges::none_of(passes_, [](const Pass& pass) {
+          return pass.ranges.empty() && pass.distinct_property.empty();
+        })) {
       passes_.emplace_back();
     }
     for (auto& [filter, range] : id_exclusions_) {
