@@ -29,7 +29,7 @@ constexpr std::uint64_t kClockEpochOffset = 16 * kMinEpochJump;
 // which JavaScript clients need, until about the year 2250.
 Epoch choose_first_epoch(const BackupManifest& manifest) {
   const auto count_microseconds_since = [](TimestampMs time) {
-    const auto elapsed = std::chrono::system_clock::now().time_since_epoch() / 1us - time * 1000;
+    const auto elapsed = get_thread_runtime().get_wall_time() / 1us - time * 1000;
     return static_cast<std::uint64_t>(std::max<std::int64_t>(elapsed, 0));
   };
   const std::uint64_t backup_age_us =
