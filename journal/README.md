@@ -59,6 +59,7 @@ figures are those of the commits that they describe; [docs/](../docs) has the cu
 | [Aggregates on hubs, and spellings that were slow](design/aggregate-passes-and-spellings.md) | One pass over a list; rewrites of equivalent queries |
 | [CSV cells that are valid but probably wrong](design/ambiguous-csv.md) | Refusing timestamps and null markers with two readings |
 | [The benchmark's production profile, and its generator and oracle at scale 100](design/benchmark-production-profile.md) | Data shaped like a real payments graph |
+| [The benchmark's checkout profile, and its baseline](design/benchmark-checkout-profile.md) | 27 features over a month in one request, and what each query costs |
 | [Requests from web pages to a local cluster](design/browser-requests.md) | Origin and host checks without tokens |
 | [Steps of the wall clock](design/clock-steps.md) | Keeping a wrong clock from expiring edges |
 | [Comparisons that can never match](design/comparison-types.md) | An error instead of an empty result |
