@@ -42,6 +42,7 @@ void request_time_slice(Duration time_slice) { set_scheduling(SCHED_OTHER, time_
 void request_batch_scheduling() { set_scheduling(SCHED_BATCH, Duration()); }
 
 std::size_t count_available_cpus() {
+  if (simulated_cpu_count > 0) return simulated_cpu_count;
   cpu_set_t cpu_set{};
   sched_getaffinity(0, sizeof(cpu_set), &cpu_set);
   const std::int64_t cpu_count = std::max(CPU_COUNT(&cpu_set), 1);

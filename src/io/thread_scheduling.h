@@ -19,6 +19,8 @@ void request_batch_scheduling();
 
 // The CPUs on which the calling thread may run, or its cgroup's CPU quota if that is smaller.
 std::size_t count_available_cpus();
+// Unless 0, replaces that count, so that a simulation does not depend on its machine.
+constinit inline thread_local std::size_t simulated_cpu_count = 0;
 // The CPU time that the calling thread has used.
 Duration get_thread_cpu_time();
 

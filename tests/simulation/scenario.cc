@@ -4,6 +4,7 @@
 #include <spdlog/spdlog.h>
 
 #include "graph/adjacency/address_width.h"
+#include "io/thread_scheduling.h"
 #include "tests/simulation/backup/restore_workload.h"
 #include "tests/simulation/bulk_loader.h"
 #include "tests/simulation/fault_injector.h"
@@ -344,12 +345,14 @@ ScenarioResult run_cluster(const ScenarioOptions& options, Simulator& simulator,
 ScenarioResult run_scenario(const ScenarioOptions& options) {
   has_full_width_addresses = true;
   injected_defect = options.defect;
+  simulated_cpu_count = std::size_t{1} << options.seed % 5;
   Simulator simulator(options.seed);
   spdlog::default_logger()->set_level(options.is_verbose ? spdlog::level::debug
                                                          : spdlog::level::off);
   ScenarioResult result = run_cluster(options, simulator, nullptr);
   if (options.is_verbose) spdlog::default_logger()->sinks().clear();
   injected_defect = Defect::kNone;
+  simulated_cpu_count = 0;
   return result;
 }
 
