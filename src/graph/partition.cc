@@ -87,6 +87,7 @@ void Partition::advance_horizon(Epoch epoch) {
   while (store.epochs.size() > 1 && store.epochs.front().epoch < epoch) store.epochs.pop_front();
   store.log.advance_start(store.epochs.front().end);
   store.sliding_windows.free_unused_windows(store);
+  store.partials.free_unused_memory(store);
 }
 
 bool Partition::has_maintenance_work(const MaintenanceLimits& limits) const {
@@ -197,6 +198,7 @@ PartitionStatistics Partition::get_statistics() const {
                        store.edge_undo_index.estimate_bytes() +
                        store.retired_texts.size() * sizeof(RetiredText),
   };
+  statistics.partial_aggregate_bytes = store.partials.get_byte_count();
   statistics.sliding_window_bytes = store.sliding_windows.count_bytes();
   for (const auto& [target, index] : store.indexes)
     statistics.index_bytes += index.estimate_bytes();

@@ -40,6 +40,7 @@ struct PartitionStatistics {
   std::uint64_t graph_used_bytes = 0;
   std::uint64_t version_bytes = 0;
   std::uint64_t index_bytes = 0;
+  std::uint64_t partial_aggregate_bytes = 0;
   std::uint64_t sliding_window_bytes = 0;
 };
 

@@ -15,6 +15,8 @@
 
 namespace epochgraph {
 
+class EdgeFolder;
+
 enum class EdgeDirection : std::uint8_t { kOutgoing, kIncoming };
 
 // Selects one adjacency list of a node. A self-loop is in both the outgoing and the incoming list.
@@ -87,6 +89,9 @@ struct EdgeScan {
   bool includes_merge_copies = false;
   // Also skips the edges that expire up to this long after the epoch's timestamp. Not negative.
   std::int64_t time_offset_ms = 0;
+  // If set, the scan may report the matching edges of a key range to it, instead of visiting them.
+  // It excludes `is_descending` and `includes_merge_copies`.
+  EdgeFolder* folder = nullptr;
 };
 
 // Nodes that a label scan may skip: it can still visit some of them.

@@ -6,6 +6,7 @@
 #include "graph/adjacency/edge_scanner.h"
 #include "graph/apply/prefetcher.h"
 #include "graph/nodes/node_prefilter.h"
+#include "graph/partials/folding_scan.h"
 #include "graph/store.h"
 
 namespace epochgraph {
@@ -250,7 +251,11 @@ void Snapshot::scan_edges(const EdgeScan& scan, ScanCursor& cursor, WorkBudget& 
   const AdjacencyList* list = record != nullptr ? record->find_list(scan.list) : nullptr;
   const bool is_done =
       list == nullptr ||
-      EdgeScanner(*store_, *state_, *record, scan).scan_tree(list->tree, position, budget, visitor);
+      (scan.folder != nullptr && list->tree.is_branch()
+           ? scan_with_folder(*store_, *state_, *record, *list, scan,
+                              cursor.state != ScanCursor::State::kStart, position, budget, visitor)
+           : EdgeScanner(*store_, *state_, *record, scan)
+                 .scan_tree(list->tree, position, budget, visitor));
   cursor = {is_done ? ScanCursor::State::kDone : ScanCursor::State::kInTable,
             std::bit_cast<CursorWords>(position),
             store_->get_edge_order(scan.list.edge_type, *state_)};

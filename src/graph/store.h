@@ -31,6 +31,7 @@
 #include "graph/nodes/property_index.h"
 #include "graph/nodes/replicated_view.h"
 #include "graph/nodes/tombstone_set.h"
+#include "graph/partials/partial_cache.h"
 #include "model/catalog.h"
 
 namespace epochgraph::graph_internal {
@@ -171,6 +172,7 @@ struct Store {
   HubTable hubs;
   ReplicatedView replicated;
   SlidingWindowCache sliding_windows;
+  PartialCache partials;
   TombstoneSet tombstones;
   ListIndexSet list_indexes;
   std::uint64_t row_count = 0;

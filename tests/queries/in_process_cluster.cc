@@ -111,8 +111,14 @@ void InProcessCluster::apply_epoch(std::string_view records, CatalogPtr new_cata
     partition->apply_epoch(epoch_, get_epoch_time(epoch_), new_catalog,
                            slices[partition->get_id().value]);
     if (!slice_callback && !options_.retains_epochs) partition->advance_horizon(epoch_);
+    if (!options_.runs_maintenance && !new_catalog) continue;
     while (partition->has_maintenance_work()) partition->run_maintenance_step(1'000'000);
   }
+}
+
+void InProcessCluster::change_catalog(Catalog catalog) {
+  catalog.version = epoch_ + 1;
+  apply_epoch({}, std::make_shared<Catalog>(std::move(catalog)));
 }
 
 void InProcessCluster::split_node(const NodeKey& key) {
@@ -191,6 +197,11 @@ void InProcessCluster::run_batch(Server& server, Epoch epoch) {
 
 Result<QueryOutcome> InProcessCluster::run_query(std::string_view text,
                                                  std::string_view parameters_json) {
+  return run_query(text, parameters_json, epoch_);
+}
+
+Result<QueryOutcome> InProcessCluster::run_query(std::string_view text,
+                                                 std::string_view parameters_json, Epoch epoch) {
   simdjson::dom::parser parser;
   simdjson::dom::element json;
   if (parser.parse(parameters_json.data(), parameters_json.size()).get(json) != simdjson::SUCCESS) {
@@ -198,7 +209,7 @@ Result<QueryOutcome> InProcessCluster::run_query(std::string_view text,
   }
   const Result<Value> parameters = convert_json_to_value(json);
   RETURN_IF_ERROR(parameters);
-  return run_query(text, *parameters);
+  return run_query(text, *parameters, epoch);
 }
 
 Result<QueryOutcome> InProcessCluster::run_query(std::string_view text, const Value& parameters) {

@@ -24,7 +24,8 @@ struct InProcessOptions {
   std::uint32_t reply_order_seed = 0;  // Other than 0: replies arrive shuffled, and twice.
   bool forwards_hops = false;          // Some forwarded requests fail.
   bool replicates_indexes = true;
-  bool retains_epochs = false;  // Earlier epochs stay readable.
+  bool retains_epochs = false;   // Earlier epochs stay readable.
+  bool runs_maintenance = true;  // After every epoch, and not only after a new catalog.
   ClusterVersion cluster_version = kNewestClusterVersion;
   QuerySettings settings;
 };
@@ -48,6 +49,8 @@ class InProcessCluster {
   // Applies JSON Lines events, with `seq`, as one epoch.
   Status apply_events(std::string_view event_lines);
   void apply_records(std::string_view records);
+  // Applies an epoch with `catalog`, whose version it sets.
+  void change_catalog(Catalog catalog);
   // Prepares the split of a node and cuts over, in two epochs.
   void split_node(const NodeKey& key);
 
@@ -56,6 +59,8 @@ class InProcessCluster {
   Result<QueryOutcome> run_query(std::string_view text, const Value& parameters);
   // An earlier epoch requires InProcessOptions::retains_epochs.
   Result<QueryOutcome> run_query(std::string_view text, const Value& parameters, Epoch epoch);
+  Result<QueryOutcome> run_query(std::string_view text, std::string_view parameters_json,
+                                 Epoch epoch);
   // Runs one sub-request at `epoch`, and returns its reply.
   std::string_view run_fragment(PartitionId partition, std::string_view request, Epoch epoch);
   // Replaces the bytes of each request with its reply. Each server runs its requests in batches of
@@ -66,6 +71,7 @@ class InProcessCluster {
   void set_disabled_rules(const PlannerRuleSet& rules);
   const CatalogPtr& get_catalog() const { return catalog_; }
   Epoch get_epoch() const { return epoch_; }
+  std::span<std::unique_ptr<Partition>> get_partitions() { return partitions_; }
   // The row as the HTTP API writes it.
   std::string format_row(std::span<const Value> row) const;
 

@@ -8,6 +8,7 @@
 
 #include "base/codec.h"
 #include "cypher/functions/exact_sum.h"
+#include "cypher/functions/fixed_point_sum.h"
 #include "cypher/functions/number_histogram.h"
 #include "cypher/functions/rational.h"
 #include "cypher/value/comparison.h"
@@ -45,33 +46,21 @@ void check_percentile(const Value& percentile) {
   }
 }
 
-// Equivalent values are ordered too, so that a result does not depend on arrival order.
-bool is_ordered_before(const Value& left, const Value& right) {
-  const int order = compare_for_ordering(left, right);
-  return (order != 0 ? order : compare_representations(left, right)) < 0;
-}
-
 bool is_finite(const Value& number) { return std::isfinite(number.get_number()); }
 
 Rational convert_to_rational(const Value& number) {
   return number.is_int() ? Rational(number.get_int()) : Rational::from_float(number.get_float());
 }
 
-Value compute_deviation(std::span<const Value> values, bool is_sample) {
-  if (values.empty()) return {};
-  if (values.size() == 1) return Value::make_float(0);
-  Rational sum;
-  Rational square_sum;
+// Of `values` and the numbers of `moments`.
+Value compute_deviation(std::span<const Value> values, Moments moments, bool is_sample) {
+  if (values.empty() && moments.count == 0) return {};
+  if (std::ssize(values) + moments.count == 1) return Value::make_float(0);
   for (const Value& value : values) {
     if (!is_finite(value)) return Value::make_float(std::nan(""));
-    const Rational number = convert_to_rational(value);
-    sum = std::move(sum) + number;
-    square_sum = std::move(square_sum) + number * number;
+    moments.add_number(value, 1);
   }
-  const __int128 count = std::ssize(values);
-  const Rational variance =
-      (square_sum * count - sum * sum) / (count * (is_sample ? count - 1 : count));
-  return Value::make_float(variance.compute_square_root());
+  return Value::make_float(moments.compute_deviation(is_sample));
 }
 
 // `select_rank` returns the value at an index of the `value_count` sorted values.
@@ -101,6 +90,11 @@ Value compute_percentile(std::uint64_t value_count, double percentile, bool is_c
 }
 
 }  // namespace
+
+bool is_ordered_before(const Value& left, const Value& right) {
+  const int order = compare_for_ordering(left, right);
+  return (order != 0 ? order : compare_representations(left, right)) < 0;
+}
 
 struct AggregateState::Sum {
   ExactSum numbers;
@@ -153,6 +147,7 @@ struct AggregateState::Collection {
   // Empty, or further ints and floats of a percentile. Only add_scalars starts them, which no plan
   // of a cluster version below 4 calls for a percentile.
   std::vector<NumberHistogram> histograms;
+  std::unique_ptr<Moments> moments;  // Null, or further numbers of a standard deviation.
 
   NumberHistogram& ensure_histogram(bool is_float) {
     if (histograms.empty())
@@ -316,6 +311,14 @@ void AggregateState::add_scalars(ScalarType type, std::span<const std::int64_t> 
              (type == ScalarType::kInt || type == ScalarType::kFloat)) {
     set_percentile(percentile);
     ensure_collection().ensure_histogram(type == ScalarType::kFloat).add_values(values);
+  } else if (is_statistic(function_) && !is_distinct_ && values.size() > kMaxUnindexedCount) {
+    // No plan of a cluster version below 4 calls this for a standard deviation.
+    Moments moments;
+    for (const std::int64_t bits : values) {
+      const Value value = Value::from_scalar({type, bits, {}});
+      value.is_number() && is_finite(value) ? moments.add_number(value, 1) : keep_value(value);
+    }
+    add_moments(moments);
   } else {
     for (const std::int64_t bits : values)
       add_value(Value::from_scalar({type, bits, {}}), percentile);
@@ -339,6 +342,21 @@ void AggregateState::add_total(ScalarType type, std::uint64_t count, __int128 in
   }
 }
 
+void AggregateState::add_durations(const DurationTotal& total) {
+  Sum& sum = ensure_sum();
+  sum.duration_components.resize(kDurationComponentCount);
+  for (std::size_t index = 0; index < kDurationComponentCount; ++index)
+    sum.duration_components[index].add_integer(total.components[index]);
+  sum.duration_count += total.count;
+  count_ += total.count;
+}
+
+void AggregateState::add_moments(const Moments& moments) {
+  std::unique_ptr<Moments>& total = ensure_collection().moments;
+  if (!total) total = std::make_unique<Moments>();
+  total->merge_moments(moments);
+}
+
 Value AggregateState::compute_result() const {
   if (function_ == kMin || function_ == kMax) return operand_;
   if (!keeps_values()) {
@@ -353,7 +371,11 @@ Value AggregateState::compute_result() const {
   if (function_ == kCount) return Value::make_int(count_ + std::ssize(values));
   if (function_ == kCollect) return Value::make_list(values);
   if (is_percentile(function_)) return select_percentile();
-  if (is_statistic(function_)) return compute_deviation(values, function_ == kStDev);
+  if (is_statistic(function_)) {
+    return compute_deviation(
+        values, collection_ && collection_->moments ? *collection_->moments : Moments(),
+        function_ == kStDev);
+  }
   AggregateState total(function_, false);
   for (const Value& value : values) total.fold_value(value);
   return total.get_result();
@@ -365,13 +387,17 @@ void AggregateState::encode_values(ByteWriter& writer) const {
     if (function_ == kCount) writer.write_varint(count_);
     if (!collection_) return writer.write_varint(0);
     const std::vector<NumberHistogram>& histograms = collection_->histograms;
-    writer.write_varint(collection_->values.size() + histograms.size());
+    writer.write_varint(collection_->values.size() + histograms.size() +
+                        (collection_->moments ? 1 : 0));
     for (const Value& value : collection_->values) value.encode(writer);
     // A boolean, which is no value of a percentile, announces a histogram: true for floats.
     for (const NumberHistogram& histogram : histograms) {
       Value::make_bool(&histogram != histograms.data()).encode(writer);
       histogram.encode(writer);
     }
+    // In a standard deviation, a boolean announces the moments.
+    if (collection_->moments)
+      epochgraph::encode_values(writer, Value::make_bool(true), *collection_->moments);
   } else if (function_ != kMin && function_ != kMax) {
     writer.write_varint(count_);
     writer.write_signed_varint(integer_sum_);
@@ -402,6 +428,14 @@ void AggregateState::merge_values(ByteReader& reader) {
       if (is_percentile(function_) && !is_distinct_ && value.is_bool()) {
         set_percentile(operand);
         ensure_collection().ensure_histogram(value.get_bool()).merge_encoded(reader);
+      } else if (is_statistic(function_) && !is_distinct_ && value.is_bool()) {
+        constexpr std::int64_t kMaxCount = std::int64_t{1} << 61;
+        Moments moments;
+        decode_value(reader, moments);
+        const std::int64_t previous_count =
+            ensure_collection().moments ? collection_->moments->count : 0;
+        if (moments.count < 0 || moments.count > kMaxCount - previous_count) reader.mark_failed();
+        if (reader.is_ok()) add_moments(moments);
       } else {
         add_value(value, operand);
       }
@@ -429,6 +463,7 @@ std::size_t AggregateState::measure_heap() const {
                  collection_->index.capacity() * (sizeof(Value) + 1);
     for (const NumberHistogram& histogram : collection_->histograms)
       byte_size += histogram.get_byte_size();
+    if (collection_->moments) byte_size += sizeof(Moments);
   }
   return byte_size;
 }

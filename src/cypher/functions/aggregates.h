@@ -1,6 +1,7 @@
 // Aggregate functions, as partial states that servers encode, send and merge.
 #pragma once
 
+#include <array>
 #include <cstdint>
 #include <memory>
 #include <optional>
@@ -28,6 +29,18 @@ enum class AggregateFunction : std::uint8_t {
 // Case-insensitive. "count" gives kCount.
 std::optional<AggregateFunction> find_aggregate_function(std::string_view name);
 std::string_view get_function_name(AggregateFunction function);
+
+// The order of min() and max(). Equivalent values are ordered too, so that a result does not depend
+// on arrival order.
+bool is_ordered_before(const Value& left, const Value& right);
+
+struct Moments;
+
+// The sums of the fields of `count` DurationValues.
+struct DurationTotal {
+  std::int64_t count = 0;
+  std::array<__int128, 4> components{};
+};
 
 // The state of one aggregate for one group. Counts, min, max and sums of integers allocate
 // nothing. The result does not depend on the order of add_value and merge_encoded calls, except for
@@ -64,6 +77,11 @@ class AggregateState {
   // distinct. Their sum is `integer_sum`, or the exact sum of `float_terms`.
   void add_total(ScalarType type, std::uint64_t count, __int128 integer_sum,
                  std::span<const double> float_terms);
+  // Adds durations to a kSum or a kAvg that is not distinct.
+  void add_durations(const DurationTotal& total);
+  // Adds numbers to a kStDev or a kStDevP that is not distinct. Merging its encoding then requires
+  // cluster version 4.
+  void add_moments(const Moments& moments);
   Value get_result() const { return is_plain_count() ? Value::make_int(count_) : compute_result(); }
   // The result of a kMin or a kMax.
   const Value& get_extreme() const { return operand_; }

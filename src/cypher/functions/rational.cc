@@ -50,6 +50,17 @@ Rational Rational::from_shortest_decimal(double value) {
   return result;
 }
 
+Rational Rational::from_digits(std::span<const std::uint64_t> digits, int digit_bits,
+                               int exponent) {
+  Rational result;
+  for (std::size_t index = digits.size(); index-- > 0;) {
+    result.numerator_ *= std::uint64_t{1} << digit_bits;
+    result.numerator_ += static_cast<std::int64_t>(digits[index]);
+  }
+  result.exponent_ = exponent;
+  return result;
+}
+
 Rational Rational::from_fraction_digits(std::string_view digits) {
   Rational result;
   for (const char digit : digits.substr(0, 30)) {

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <boost/multiprecision/cpp_int.hpp>
+#include <span>
 #include <string_view>
 
 namespace epochgraph {
@@ -16,6 +17,8 @@ class Rational {
   static Rational from_shortest_decimal(double value);
   // The fraction that has `digits` after the decimal point. Digits past the 30th are ignored.
   static Rational from_fraction_digits(std::string_view digits);
+  // The sum of digits[i] * 2^(exponent + i * digit_bits). The digits are signed.
+  static Rational from_digits(std::span<const std::uint64_t> digits, int digit_bits, int exponent);
 
   friend Rational operator+(Rational left, const Rational& right);
   friend Rational operator-(const Rational& left, const Rational& right) {
@@ -25,6 +28,7 @@ class Rational {
   // `right` is not 0.
   friend Rational operator/(Rational left, const Rational& right);
 
+  bool is_negative() const { return numerator_ < 0; }
   // The nearest float.
   double to_float() const;
   // The float nearest to the square root. Requires a value of at least 0.

@@ -144,15 +144,22 @@ void EdgeScanner::replace_time_filter(const CellFilter& filter) {
   filters_.insert(filters_.begin(), filter);
 }
 
-bool EdgeScanner::scan_tree(EdgeTree tree, EdgeKey& position, WorkBudget& budget,
+void EdgeScanner::remove_bounds(std::size_t column) {
+  for (CellFilter& filter : filters_) {
+    if (filter.column == column) filter.range = {kMinCell, kMaxCell};
+  }
+}
+
+bool EdgeScanner::try_add_totals(EdgeTree tree, WorkBudget& budget) const {
+  return scan_.batch != nullptr && scan_.batch->accepts_totals && begin_ == kMinEdgeKey &&
+         end_ == kMaxEdgeKey && text_filters_.empty() &&
+         add_window_totals(store_, state_, list_id_, tree, filters_, *scan_.batch, budget);
+}
+
+bool EdgeScanner::scan_rows(EdgeTree tree, EdgeKey& position, WorkBudget& budget,
                             EdgeVisitor visitor) {
   const ListIndex* index = ListIndex::find_index(tree);
   if (index == nullptr || begin_ >= end_) return scan_range(tree, position, budget, visitor);
-  if (scan_.batch != nullptr && scan_.batch->accepts_totals && position == kMinEdgeKey &&
-      begin_ == kMinEdgeKey && end_ == kMaxEdgeKey && text_filters_.empty() &&
-      add_window_totals(store_, state_, list_id_, tree, filters_, *scan_.batch, budget)) {
-    return true;
-  }
   KeyRanges ranges = find_key_ranges(*index, budget);
   if (scan_.is_descending) std::ranges::reverse(ranges);
   for (const EdgeKeyRange& range : ranges) {
@@ -226,6 +233,7 @@ void EdgeScanner::add_untimed_ranges(const ListIndex& index, const CellFilter& w
 bool EdgeScanner::scan_ascending(EdgeTree tree, EdgeKey& position, WorkBudget& budget,
                                  EdgeVisitor visitor) {
   position = std::max(position, begin_);
+  if (key_limit_) end_ = std::min(end_, *key_limit_);
   const bool reads_rows = must_read_rows() || has_tombstones_;
   while (position < end_) {
     const BlockSearchResult found = find_block(tree, position, end_, filters_);

@@ -49,7 +49,18 @@ class EdgeScanner {
 
   // Visits the rows from `position`, or those below it if the scan is descending, and advances it.
   // Returns true if the scan is complete. It must be the last call on this scanner.
-  bool scan_tree(EdgeTree tree, EdgeKey& position, WorkBudget& budget, EdgeVisitor visitor);
+  bool scan_tree(EdgeTree tree, EdgeKey& position, WorkBudget& budget, EdgeVisitor visitor) {
+    return (tree.is_branch() && position == kMinEdgeKey && try_add_totals(tree, budget)) ||
+           scan_rows(tree, position, budget, visitor);
+  }
+  // The two parts of scan_tree. The first returns true if it has added all rows to the batch.
+  bool try_add_totals(EdgeTree tree, WorkBudget& budget) const;
+  bool scan_rows(EdgeTree tree, EdgeKey& position, WorkBudget& budget, EdgeVisitor visitor);
+  // Ends an ascending scan below `key`.
+  void set_key_limit(const EdgeKey& key) { key_limit_ = key; }
+  std::span<const CellFilter> get_filters() const { return filters_; }
+  // Makes the filters of `column` accept all non-null cells.
+  void remove_bounds(std::size_t column);
   // The filter of the time column, or nullopt if the scan tests anything else.
   std::optional<CellFilter> find_sole_time_filter() const;
   // The conjunction of the filters of the time column, expiry included.
@@ -123,6 +134,7 @@ class EdgeScanner {
   KeyCollector* key_collector_ = nullptr;
   EdgeKey begin_ = kMinEdgeKey;
   EdgeKey end_ = kMaxEdgeKey;
+  std::optional<EdgeKey> key_limit_;
   absl::InlinedVector<CellFilter, 6> filters_;
   absl::InlinedVector<TextFilter, 2> text_filters_;
 };

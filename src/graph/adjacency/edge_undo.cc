@@ -41,7 +41,7 @@ void write_cell_value(std::int64_t value, const EdgeKey& key, ByteWriter& writer
 }  // namespace
 
 void encode_edge_undo(const EdgeKey& key, RowSpan old_row, UndoPosition death,
-                      const RowLayout& layout, std::string& payload) {
+                      const RowLayout& layout, std::string& payload, std::size_t max_text_bytes) {
   payload.clear();
   ByteWriter writer(payload);
   const bool is_wide = key.neighbor_low >> 32 != 0;
@@ -68,7 +68,7 @@ void encode_edge_undo(const EdgeKey& key, RowSpan old_row, UndoPosition death,
     if (cell.is_null) {
       writer.write_byte(kNullTag);
     } else if (layout.column_types[column] == ScalarType::kString && is_text_address(cell.value) &&
-               get_cell_text(cell.value).size() <= kMaxUndoTextBytes) {
+               get_cell_text(cell.value).size() <= max_text_bytes) {
       const std::string_view text = get_cell_text(cell.value);
       writer.write_byte(kTextTag);
       writer.write_fixed(static_cast<std::uint32_t>(text.size()));
@@ -80,8 +80,8 @@ void encode_edge_undo(const EdgeKey& key, RowSpan old_row, UndoPosition death,
   writer.write_byte(kEndTag);
 }
 
-EdgeUndoReader::EdgeUndoReader(const UndoLog& log, UndoPosition position)
-    : reader_(log.get_payload(position)), flags_(reader_.read_byte()) {
+EdgeUndoReader::EdgeUndoReader(std::string_view payload)
+    : reader_(payload), flags_(reader_.read_byte()) {
   if ((flags_ & kHasTime) != 0) key_.time = reader_.read_signed_varint();
   key_.id = (flags_ & kHasFixedId) != 0 ? reader_.read_fixed<std::int64_t>()
                                         : reader_.read_signed_varint();

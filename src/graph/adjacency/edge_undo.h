@@ -16,11 +16,14 @@ inline constexpr std::size_t kMaxUndoTextBytes = 16;
 // Replaces `payload` with a record. `old_row` is empty if the edge did not exist. `death` is the
 // position of the tombstone that had already deleted `old_row`, or kNever.
 void encode_edge_undo(const EdgeKey& key, RowSpan old_row, UndoPosition death,
-                      const RowLayout& layout, std::string& payload);
+                      const RowLayout& layout, std::string& payload,
+                      std::size_t max_text_bytes = kMaxUndoTextBytes);
 
 class EdgeUndoReader {
  public:
-  EdgeUndoReader(const UndoLog& log, UndoPosition position);
+  explicit EdgeUndoReader(std::string_view payload);
+  EdgeUndoReader(const UndoLog& log, UndoPosition position)
+      : EdgeUndoReader(log.get_payload(position)) {}
 
   const EdgeKey& get_key() const { return key_; }
   bool has_old_row() const;

@@ -103,6 +103,7 @@ void EdgeWriter::write_row(AdjacencyList& list, RowLookup& lookup, std::span<Cel
   store_.sliding_windows.record_write(store_, lookup.node, lookup.list_id,
                                       lookup.death == kNever ? RowSpan(lookup.row) : RowSpan(),
                                       row);
+  store_.partials.record_write(store_, store_.log, lookup.list_id, lookup.row, lookup.death, row);
   store_.tombstones.record_write(lookup.list_id, key, store_.log.get_end());
   if (!store_.tombstones.ranges.is_empty())
     store_.tombstones.ranges.record_write(lookup.list_id, key, row, store_.log.get_end());
@@ -133,6 +134,7 @@ void EdgeWriter::move_row(AdjacencyList& list, RowLookup& lookup, std::span<Cell
     block.undo = append_undo(block.undo, lookup.list_id, lookup.key, lookup.row, lookup.death);
     const auto index = static_cast<std::uint8_t>(lookup.index);
     store_.sliding_windows.record_removals(store_, lookup.node, lookup.list_id, block, {&index, 1});
+    store_.partials.record_removals(store_, lookup.list_id, block, {&index, 1});
     release_replaced_texts(lookup, row, block.undo);
     detach_rows(lookup.node, list, lookup.editor, {&index, 1});
   }
@@ -233,6 +235,7 @@ void EdgeWriter::erase_rows(const NodeRecord& node, AdjacencyList& list, EdgeTre
   EdgeBlock* block = editor.get_block();
   const RowLayout& layout = store_.layouts[list.get_key().edge_type.value];
   store_.sliding_windows.record_removals(store_, node, {node, list.get_key()}, *block, indexes);
+  store_.partials.record_removals(store_, {node, list.get_key()}, *block, indexes);
   for (const std::size_t column : layout.text_columns) {
     for (const std::uint8_t index : indexes)
       release_text(layout, column, block->get_cell(index, column), block->undo);

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/hash.h"
+#include "cypher/functions/partial_aggregate.h"
 #include "cypher/value/comparison.h"
 #include "query/subrequest/wire_format.h"
 
@@ -221,6 +222,13 @@ void GroupTable::count_rows(const Frame& frame, std::uint64_t row_count) {
       state.add_rows(static_cast<std::int64_t>(row_count));
     }
   }
+}
+
+void GroupTable::add_partials(const Frame& frame, std::uint64_t /*row_count*/,
+                              std::span<const PartialAggregate> columns) {
+  const PartialAggregate* column = columns.data();
+  for (AggregateState& state : states_.get_row(find_or_add_group(frame)))
+    update_state(state, [&] { column++->add_to_state(state); });
 }
 
 bool GroupTable::encode_partial(ByteWriter& writer) {

@@ -61,6 +61,8 @@ class GroupTable final : public Sink {
   }
   bool is_satisfied(const Frame& frame) override;
   void count_rows(const Frame& frame, std::uint64_t row_count) override;
+  void add_partials(const Frame& frame, std::uint64_t row_count,
+                    std::span<const PartialAggregate> columns) override;
   std::size_t get_byte_count() const override {
     return groups_.get_rows().get_byte_count() + memory_.get_byte_count();
   }

@@ -31,6 +31,7 @@ void Pipeline::start(const Stage& stage, Sink* sink) {
   sink_ = sink;
   forwards_long_rows_ = false;
   long_expression_ = nullptr;
+  if (context_.partitions != nullptr) reader_.start(stage, sink);
   scheduler_.start(stage);
   forwarder_.start(stage);
 }

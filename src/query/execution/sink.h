@@ -12,6 +12,8 @@
 
 namespace epochgraph {
 
+class PartialAggregate;
+
 // A counter for each argument index of a subplan.
 class ArgumentCounters {
  public:
@@ -92,6 +94,12 @@ class Sink {
   // Adds the row once per edge of ExecutionContext::edge_batch. Only for a stage with
   // ExpandOperator::counts_edges.
   virtual void count_rows(const Frame& /*frame*/, std::uint64_t /*row_count*/) {}
+  // Adds `row_count` rows with the frame's keys, and with one of `columns` per aggregate. Only for
+  // a stage with an EdgeFold.
+  virtual void add_partials(const Frame& frame, std::uint64_t row_count,
+                            std::span<const PartialAggregate> /*columns*/) {
+    count_rows(frame, row_count);
+  }
   // If there is one, a row with the frame's arguments whose first sort key comes after this value
   // cannot change the result.
   virtual const Value* find_sort_bound(const Frame& /*frame*/) { return nullptr; }

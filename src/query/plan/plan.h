@@ -15,6 +15,7 @@
 #include "cypher/binder/bound_query.h"
 #include "graph/scan.h"
 #include "model/catalog.h"
+#include "query/plan/edge_fold.h"
 #include "query/plan/plan_cache.h"
 #include "query/plan/plan_expression.h"
 
@@ -342,6 +343,7 @@ struct QueryPlan {
   std::vector<PlanConstant> constants;
   std::vector<Subplan> subplans;
   std::vector<Stage> stages;
+  std::vector<EdgeFold> edge_folds;
   // By partition: the first partition with the same replicas. Such partitions share sub-requests.
   std::vector<PartitionId> partition_groups;
   bool has_pattern = false;  // Rows may arrive in any order.

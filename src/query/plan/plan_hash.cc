@@ -39,7 +39,17 @@ void encode_plan_part(ByteWriter& writer, const Part& part) {
   }
 }
 
+void encode_literals(ByteWriter& writer, const PlanExpression& expression) {
+  expression.literal.encode(writer);
+  for (const PlanExpression& operand : expression.operands) encode_literals(writer, operand);
+}
+
 }  // namespace
+
+void encode_expression(ByteWriter& writer, const PlanExpression& expression) {
+  encode_plan_part(writer, expression);
+  encode_literals(writer, expression);
+}
 
 std::uint64_t compute_plan_hash(const QueryPlan& plan) {
   std::string bytes;

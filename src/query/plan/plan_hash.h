@@ -11,4 +11,7 @@ namespace epochgraph {
 // equal plans.
 std::uint64_t compute_plan_hash(const QueryPlan& plan);
 
+// Writes equal bytes only for equal expressions, literals included.
+void encode_expression(ByteWriter& writer, const PlanExpression& expression);
+
 }  // namespace epochgraph

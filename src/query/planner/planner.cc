@@ -5,6 +5,7 @@
 
 #include "base/query_isolation.h"
 #include "cypher/binder/binder.h"
+#include "query/optimizer/edge_fold_planner.h"
 #include "query/optimizer/guarded_plan.h"
 #include "query/optimizer/liveness.h"
 #include "query/optimizer/pattern_narrowing.h"
@@ -73,6 +74,10 @@ Result<QueryPlanPtr> compile_plan(std::string_view query_text, const CatalogPtr&
     plan_union(builder, main_scope, plan->query.query);
     analyze_liveness(*plan);
     push_down_sinks(*plan, settings.disabled_rules);
+    if (!contains_rule(settings.disabled_rules, PlannerRule::kEdgeCounting) &&
+        !contains_rule(settings.disabled_rules, PlannerRule::kEdgeTotals)) {
+      plan_edge_folds(*plan);
+    }
     plan->plan_hash = compute_plan_hash(*plan);
     plan->byte_size = measure_plan_bytes(*plan);
   }));

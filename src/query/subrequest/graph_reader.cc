@@ -6,6 +6,7 @@
 
 #include "query/execution/graph_values.h"
 #include "query/subrequest/scan_prefilter.h"
+#include "query/subrequest/stage_folder.h"
 #include "query/subrequest/value_ranges.h"
 
 namespace epochgraph {
@@ -64,6 +65,14 @@ const LoadNodeOperator::LabelAccess* find_label_access(const LoadNodeOperator& l
       std::ranges::lower_bound(load.labels, label, {}, &LoadNodeOperator::LabelAccess::label);
   return position != load.labels.end() && position->label == label ? &*position : nullptr;
 }
+
+GraphReader::GraphReader(ExecutionContext& context, Frame& frame, Evaluator& evaluator)
+    : context_(context),
+      frame_(frame),
+      evaluator_(evaluator),
+      folder_(std::make_unique<StageFolder>(*this)) {}
+
+GraphReader::~GraphReader() = default;
 
 void GraphReader::evaluate_bounds(const std::vector<RangePredicate>& ranges,
                                   std::vector<Value>& bounds) {
@@ -179,13 +188,13 @@ bool GraphReader::is_rejected(const EdgeView& edge, const NodeKey& neighbor) con
       return true;
     }
   }
-  for (const ResidualRange& range : residual_ranges_) {
-    const Value value = read_scalar_field(edge, *range.field);
-    if (convert_to_truth(apply_operator(range.comparison, value, *range.bound)) != true) {
-      return true;
-    }
-  }
-  return false;
+  return !std::ranges::all_of(residual_ranges_,
+                              [&](const ResidualRange& range) { return range.accepts_edge(edge); });
+}
+
+bool GraphReader::ResidualRange::accepts_edge(const EdgeView& edge) const {
+  return convert_to_truth(apply_operator(comparison, read_scalar_field(edge, *field), *bound)) ==
+         true;
 }
 
 Value GraphReader::read_edge_field(const ExpandOperator& expand, const EdgeScan& scan,
@@ -214,6 +223,17 @@ Value GraphReader::read_edge_field(const ExpandOperator& expand, const EdgeScan&
   return Value::make_edge(std::move(data));
 }
 
+void GraphReader::load_edge_fields(const ExpandOperator& expand, const AdjacencyAccess& list,
+                                   const EdgeScan& scan, const EdgeView& edge) {
+  RowSizeLimit size_limit(context_.settings);
+  for (std::size_t index = 0; index < expand.loads.size(); ++index) {
+    Value& value = frame_[expand.loads[index].slot];
+    value = read_edge_field(expand, scan, edge, list.load_fields[index]);
+    size_limit.add_value(value);
+    charge_copy(value);
+  }
+}
+
 // Returns true if the list is exhausted.
 bool GraphReader::scan_list(const ExpandOperator& expand, const AdjacencyAccess& list,
                             EdgeScan& scan, const Snapshot& snapshot, ScanCursor& cursor,
@@ -233,13 +253,7 @@ bool GraphReader::scan_list(const ExpandOperator& expand, const AdjacencyAccess&
     const NodeKey neighbor = edge.get_neighbor();
     if (may_reject && is_rejected(edge, neighbor)) return true;
     if (!expand.is_target_bound) frame_[expand.target] = Value::make_node(neighbor);
-    RowSizeLimit size_limit(context_.settings);
-    for (std::size_t index = 0; index < expand.loads.size(); ++index) {
-      Value& value = frame_[expand.loads[index].slot];
-      value = read_edge_field(expand, scan, edge, list.load_fields[index]);
-      size_limit.add_value(value);
-      charge_copy(value);
-    }
+    load_edge_fields(expand, list, scan, edge);
     is_suspended =
         !visitor(kPlainRow) ||
         (expand.sort_key && ++row_count == context_.settings.scale_threshold(kRowsPerSortBound));
@@ -285,6 +299,8 @@ bool GraphReader::expand_edges(const ExpandOperator& expand, const Snapshot& sna
     if (!context_.expanded_list) context_.expanded_list = list.key;
     // Values that grow along the list, such as times, would each replace a descending sort's bound.
     scan.is_descending = expand.sort_key && expand.sort_key->is_descending;
+    scan.folder = &expand == folded_expansion_ && !list.counts_neighbors ? folder_.get() : nullptr;
+    if (scan.folder != nullptr) folder_->start(expand, list);
     if (expand.counts_edges ? !count_list(expand, list, scan, snapshot, cursor.scan, visitor)
                             : !scan_list(expand, list, scan, snapshot, cursor.scan, visitor)) {
       return false;

@@ -13,6 +13,7 @@
 namespace epochgraph {
 
 struct EdgeExclusion;
+class Sink;
 
 // Returns nullptr if the operator does not expect `label`.
 const LoadNodeOperator::LabelAccess* find_label_access(const LoadNodeOperator& load, LabelId label);
@@ -27,12 +28,24 @@ class GraphReader {
   using RowVisitor = absl::FunctionRef<bool(std::uint64_t row_count)>;
 
   // The arguments outlive this object.
-  GraphReader(ExecutionContext& context, Frame& frame, Evaluator& evaluator)
-      : context_(context), frame_(frame), evaluator_(evaluator) {}
+  GraphReader(ExecutionContext& context, Frame& frame, Evaluator& evaluator);
+  ~GraphReader();
+
+  // Lets the last expansion of `stage` pass stored aggregates to `sink`, which may be null. Follows
+  // reset().
+  void start(const Stage& stage, Sink* sink) {
+    fold_sink_ = sink;
+    for (const EdgeFold& fold : context_.plan->edge_folds) {
+      if (sink == nullptr || &context_.plan->stages[fold.stage_index] != &stage) continue;
+      fold_ = &fold;
+      folded_expansion_ = std::get_if<ExpandOperator>(&stage.operators[fold.operator_index].action);
+    }
+  }
 
   // Call before the plan or a global slot changes.
   void reset() {
     prepared_list_ = nullptr;
+    folded_expansion_ = nullptr;
     suspended_count_.reset();
     replicated_node_slot_ = kNoSlot;
     for (EdgeBatch::Column& column : context_.edge_batch.columns) reset_buffer(column.values);
@@ -70,10 +83,13 @@ class GraphReader {
   };
   // A range predicate that the scan cannot test exactly.
   struct ResidualRange {
+    bool accepts_edge(const EdgeView& edge) const;
+
     const FieldAccess* field;
     BinaryOperator comparison;
     const Value* bound;
   };
+  class StageFolder;
   struct SuspendedCount;
 
   void charge_copy(const Value& value) {
@@ -108,6 +124,8 @@ class GraphReader {
   bool is_rejected(const EdgeView& edge, const NodeKey& neighbor) const;
   Value read_edge_field(const ExpandOperator& expand, const EdgeScan& scan, const EdgeView& edge,
                         const FieldAccess& field) const;
+  void load_edge_fields(const ExpandOperator& expand, const AdjacencyAccess& list,
+                        const EdgeScan& scan, const EdgeView& edge);
   Value read_whole_node(const NodeView& node) const;
   std::optional<PropertyFilter> prepare_index_filter(const ScanNodesOperator& scan, LabelId label);
 
@@ -136,6 +154,11 @@ class GraphReader {
   bool skips_self_loop_ = false;
   bool has_sole_match_ = false;
   std::shared_ptr<SuspendedCount> suspended_count_;
+  // The next two are valid if this is set.
+  const ExpandOperator* folded_expansion_ = nullptr;
+  const EdgeFold* fold_ = nullptr;
+  Sink* fold_sink_ = nullptr;
+  const std::unique_ptr<StageFolder> folder_;
 };
 
 }  // namespace epochgraph

@@ -82,8 +82,14 @@ void load_batch_row(const ExpandOperator& expand, const AdjacencyAccess& list, F
 bool GraphReader::try_count_with_exclusions(const EdgeScan& scan, const Snapshot& snapshot) {
   EdgeScan part = scan;
   part.batch = &context_.edge_batch;
+  part.folder = nullptr;
   const WorkBudget max_work = context_.settings.scale_threshold(kMaxSubtractionWork);
-  WorkBudget budget = max_work;
+  // Stored aggregates exclude edges too, so a long list gets only enough work for its totals.
+  const bool is_long =
+      scan.folder != nullptr &&
+      std::cmp_greater(snapshot.estimate_degree(scan.node, scan.list), 2 * max_work);
+  const WorkBudget withheld_work = is_long ? max_work - max_work / 16 : 0;
+  WorkBudget budget = max_work - withheld_work;
   const auto try_scan = [&](auto visit_edge) {
     ScanCursor cursor;
     snapshot.scan_edges(part, cursor, budget, [&](const EdgeView& edge) {
@@ -93,6 +99,7 @@ bool GraphReader::try_count_with_exclusions(const EdgeScan& scan, const Snapshot
     return cursor.is_done();
   };
   bool is_done = try_scan(add_edge);
+  budget += withheld_work;
   part.batch = nullptr;
   const ScalarType id_type = context_.get_schema().get_edge_type(scan.list.edge_type).id_type;
   for (const auto& [neighbor, id] : excluded_edges_) {

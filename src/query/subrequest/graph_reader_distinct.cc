@@ -33,6 +33,7 @@ struct GraphReader::SuspendedCount {
 bool GraphReader::has_sole_match(EdgeScan scan, const Snapshot& snapshot) {
   if (snapshot.get_catalog()->is_split(scan.node)) return false;
   scan.batch = nullptr;
+  scan.folder = nullptr;
   ScanCursor cursor;
   WorkBudget budget = kMaxSoleMatchWork;
   int match_count = 0;

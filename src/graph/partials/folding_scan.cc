@@ -1,0 +1,235 @@
+#include "graph/partials/folding_scan.h"
+
+#include <absl/cleanup/cleanup.h>
+
+#include <algorithm>
+
+#include "graph/partials/tile_reader.h"
+
+namespace epochgraph::graph_internal {
+namespace {
+
+constexpr std::size_t kMaxKeyBytes = 8192;
+constexpr WorkBudget kMaxExclusionWork = 50'000;
+constexpr WorkBudget kStepCost = 30;
+
+// Subtracts the blocks from `position` that may pass `filters` from `count`, until that is 0.
+void subtract_blocks(const EdgeBranch& branch, const EdgeKey& position,
+                     std::span<const CellFilter> filters, std::size_t& count) {
+  for (std::size_t index = branch.find_child(position); index < branch.children.size() && count > 0;
+       ++index) {
+    if (!branch.can_match(index, filters)) continue;
+    if (const EdgeTree child = branch.children[index].tree; child.is_branch()) {
+      subtract_blocks(*child.get_branch(), position, filters, count);
+    } else {
+      --count;
+    }
+  }
+}
+
+bool is_long_scan(const FoldedScan& read, const EdgeScanner& scanner, const EdgeKey& position,
+                  bool is_resumed) {
+  const EdgeScan& scan = read.scan;
+  std::size_t missing_count = is_resumed ? 1 : scan.folder->min_scanned_block_count;
+  if (scan.neighbor || !scan.edge_id.lower.is_null() || !scan.edge_id.upper.is_null() ||
+      2 * read.list.row_count < scan.folder->min_list_block_count *
+                                    get_max_row_count(read.get_layout().get_column_count())) {
+    return false;
+  }
+  subtract_blocks(*read.list.tree.get_branch(), position, scanner.get_filters(), missing_count);
+  return missing_count == 0;
+}
+
+// Sets read.windows. Returns false if tiles cannot serve them.
+bool find_windows(FoldedScan& read, std::span<const CellFilter> filters) {
+  const RowLayout& layout = read.get_layout();
+  for (const CellFilter& filter : filters) {
+    if (filter.range.is_empty()) return false;
+    if (layout.column_types[filter.column] == ScalarType::kTimestamp &&
+        std::ranges::count(read.windows, filter.column, &CellFilter::column) == 0) {
+      read.windows.push_back(combine_filters(filters, filter.column));
+    }
+  }
+  std::ranges::sort(read.windows, {}, &CellFilter::column);
+  // In a list with a WindowIndex, every tile spans nearly all times.
+  const ListIndex* index = ListIndex::find_index(read.list.tree);
+  return read.windows.size() <= kMaxWindowCount &&
+         (index == nullptr || index->get_window_index() == nullptr ||
+          combine_filters(filters, layout.time_column).accepts_null);
+}
+
+// Everything that determines which rows a tile includes, and their values.
+std::string make_tile_key(const FoldedScan& read, const FoldRequest& request) {
+  std::string key;
+  key.reserve(request.key.size() + 64);
+  ByteWriter writer(key);
+  const auto write_scalar = [&](const Scalar& value) {
+    encode_values(writer, value.type, value.bits, value.text);
+  };
+  const Catalog& catalog = *read.state.catalog;
+  const bool is_split = !catalog.split_nodes.empty() && catalog.is_split(read.scan.node);
+  // The partition of an edge between two split nodes depends on both.
+  const bool has_split_neighbors =
+      is_split && catalog.split_nodes.has_label(read.scan.list.neighbor_label);
+  encode_values(writer, request.key, is_split, has_split_neighbors ? catalog.version : Epoch(),
+                read.windows.size());
+  for (const CellFilter& window : read.windows)
+    encode_values(writer, window.column, window.accepts_null);
+  const RowLayout& layout = read.get_layout();
+  for (const PropertyFilter& filter : read.scan.filters) {
+    if (layout.column_types[layout.get_column(filter.property)] == ScalarType::kTimestamp) continue;
+    encode_values(writer, filter.property, filter.range.includes_lower, filter.range.includes_upper,
+                  filter.accepts_null, filter.excludes_values, filter.values.size());
+    write_scalar(filter.range.lower);
+    write_scalar(filter.range.upper);
+    std::ranges::for_each(filter.values, write_scalar);
+  }
+  return key;
+}
+
+class FoldingScan {
+ public:
+  FoldingScan(const FoldedScan& read, const FoldRequest& request, std::string key, bool is_resumed)
+      : read_(read),
+        request_(request),
+        key_(std::move(key)),
+        list_id_(read.record, read.scan.list),
+        partials_(read.store.partials.find_or_add_list(list_id_)),
+        is_counted_(is_resumed) {}
+
+  // Nullopt if the rest of the list must be scanned.
+  std::optional<TileReader::Step> read_tiles(const EdgeKey& position, WorkBudget& budget) {
+    const PartialCache& cache = read_.store.partials;
+    const std::lock_guard lock(partials_.mutex);
+    const absl::Cleanup update_byte_count = [&] { cache.update_byte_count(partials_); };
+    partials_.row_count = read_.list.row_count;
+    partials_.applied_epoch = read_.store.epochs.back().epoch;
+    const bool has_spare_memory = cache.has_spare_memory(read_.store);
+    TileSet* tile_set = find_tile_set(has_spare_memory);
+    if (tile_set == nullptr || !select_epoch(*tile_set) || !find_excluded_rows())
+      return std::nullopt;
+    TileReader::Step step{nullptr, position, position};
+    TileUpdater updater(read_, *tile_set);
+    tile_set->is_updating = true;
+    if (partials_.dead_row_finder.find_dead_rows(read_.store, list_id_, read_.list.tree,
+                                                 tile_set->epoch_end, partials_.log, budget) &&
+        updater.apply_changes(partials_.log, budget)) {
+      step = TileReader(read_, *tile_set, updater, partials_.log, *excluded_rows_, budget)
+                 .read_tiles(position, has_spare_memory);
+    }
+    read_.scan.folder->exchange_dependencies(tile_set->dependencies);
+    tile_set->is_updating = false;
+    return step;
+  }
+
+ private:
+  TileSet* find_tile_set(bool has_spare_memory) {
+    TileSet* tile_set = partials_.find_tile_set(key_);
+    if (std::exchange(is_counted_, true)) return tile_set;
+    if (!has_spare_memory) {
+      WorkBudget budget = kMaxExclusionWork;
+      partials_.discard_idle_tile_set(read_.store);
+      partials_.free_unused_memory(read_.store, budget);
+      return partials_.find_tile_set(key_);
+    }
+    if (tile_set != nullptr || partials_.count_scan(key_) < read_.scan.folder->min_scan_count)
+      return tile_set;
+    return &partials_.add_tile_set(read_.store, key_);
+  }
+
+  // Returns false if the tiles cannot serve the epoch of the scan.
+  bool select_epoch(TileSet& tile_set) {
+    // The log lacks the rows that a schema change has deleted.
+    const auto has_changes_from = [&](UndoPosition position) {
+      return position >= std::max(partials_.log.get_start(), read_.store.epochs.front().end) &&
+             !read_.store.tombstones.ranges.has_tombstone(list_id_.key.edge_type, position);
+    };
+    if (!has_changes_from(read_.state.end)) return false;
+    if (tile_set.is_updating || !has_changes_from(tile_set.next_change.position)) {
+      partials_.discard_tiles(tile_set);
+      tile_set.next_change = {read_.state.end};
+    }
+    if (read_.state.epoch >= tile_set.epoch) {
+      tile_set.epoch = read_.state.epoch;
+      tile_set.epoch_end = read_.state.end;
+    }
+    return true;
+  }
+
+  // Returns false if that takes too long.
+  bool find_excluded_rows() {
+    if (excluded_rows_) return true;
+    std::vector<RowChange> rows;
+    WorkBudget budget = kMaxExclusionWork;
+    const auto copy_row = [&](const EdgeView& edge) {
+      EdgeRow cells(read_.get_layout().get_column_count());
+      charge_work(budget, std::ssize(cells));
+      for (std::size_t column = 0; column < cells.size(); ++column)
+        cells[column] = edge.get_row().get_cell(column);
+      rows.push_back(RowChange::make_change(kNever, true, cells, read_.get_layout()));
+      return true;
+    };
+    for (const auto& [id, neighbor] : request_.excluded_edges) {
+      EdgeScan lookup = read_.scan;
+      lookup.batch = nullptr;
+      lookup.neighbor = neighbor;
+      lookup.edge_id = ValueRange::make_equal(id);
+      EdgeKey position = kMinEdgeKey;
+      if (budget <= 0 || !EdgeScanner(read_.store, read_.state, read_.record, lookup)
+                              .scan_tree(read_.list.tree, position, budget, copy_row)) {
+        return false;
+      }
+    }
+    std::ranges::sort(rows, {}, &RowChange::id);
+    rows.erase(std::ranges::unique(rows, {}, &RowChange::id).begin(), rows.end());
+    excluded_rows_ = std::move(rows);
+    return true;
+  }
+
+  const FoldedScan& read_;
+  const FoldRequest& request_;
+  const std::string key_;
+  const ListId list_id_;
+  ListPartials& partials_;
+  bool is_counted_;
+  std::optional<std::vector<RowChange>> excluded_rows_;
+};
+
+}  // namespace
+
+bool scan_with_folder(const Store& store, const EpochState& state, const NodeRecord& record,
+                      const AdjacencyList& list, const EdgeScan& scan, bool is_resumed,
+                      EdgeKey& position, WorkBudget& budget, EdgeVisitor visitor) {
+  FoldedScan read{store, state, record, list, scan};
+  EdgeScanner scanner(store, state, record, scan);
+  if (position == kMinEdgeKey && scanner.try_add_totals(list.tree, budget)) return true;
+  const FoldRequest* request =
+      is_long_scan(read, scanner, position, is_resumed) && find_windows(read, scanner.get_filters())
+          ? scan.folder->prepare_request()
+          : nullptr;
+  std::string key = request != nullptr ? make_tile_key(read, *request) : std::string();
+  if (request == nullptr || key.size() > kMaxKeyBytes)
+    return scanner.scan_rows(list.tree, position, budget, visitor);
+
+  FoldingScan folding_scan(read, *request, std::move(key), is_resumed);
+  // Each call makes progress, whatever the caller has spent already.
+  const WorkBudget extra_budget = std::max<WorkBudget>(kStepCost - budget, 0);
+  budget += extra_budget;
+  const absl::Cleanup restore_budget = [&] { budget -= extra_budget; };
+  while (position != kMaxEdgeKey) {
+    if (budget <= 0) return false;
+    const std::optional<TileReader::Step> step = folding_scan.read_tiles(position, budget);
+    if (!step) return scanner.scan_rows(list.tree, position, budget, visitor);
+    charge_work(budget, kStepCost);
+    if (step->aggregate) scan.folder->report_aggregate(*step->aggregate);
+    position = step->end_key;
+    if (position == step->scan_end) continue;
+    EdgeScanner tile_scanner = scanner;
+    tile_scanner.set_key_limit(step->scan_end);
+    if (!tile_scanner.scan_rows(list.tree, position, budget, visitor)) return false;
+    position = step->scan_end;
+  }
+  return true;
+}
+
+}  // namespace epochgraph::graph_internal

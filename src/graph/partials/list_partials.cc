@@ -1,0 +1,126 @@
+#include "graph/partials/list_partials.h"
+
+#include <algorithm>
+
+#include "graph/store.h"
+
+namespace epochgraph::graph_internal {
+namespace {
+
+constexpr std::size_t kMaxTileSetCount = 64;
+constexpr std::size_t kMaxScanHashCount = 256;
+// The log keeps the changes of this time for reads at older epochs.
+constexpr TimestampMs kRecentTimeMs = 2000;
+// Replaying a longer log would cost about as much as rebuilding the tiles.
+constexpr std::size_t kLogBytesPerRow = 32;
+constexpr std::size_t kMinLogBytes = 64 << 10;
+constexpr std::size_t kMaxLogBytes = 16 << 20;
+constexpr std::size_t kTrimIntervalBytes = 8 << 10;
+constexpr WorkBudget kTrimBudget = 1000;
+
+UndoPosition find_recent_start(const Store& store) {
+  return std::ranges::lower_bound(store.epochs, store.epochs.back().timestamp - kRecentTimeMs, {},
+                                  &EpochState::timestamp)
+      ->end;
+}
+
+}  // namespace
+
+TileSet* ListPartials::find_tile_set(std::string_view key) {
+  const auto found = std::ranges::find(tile_sets_, key, &TileSet::key);
+  if (found == tile_sets_.end()) return nullptr;
+  std::rotate(tile_sets_.begin(), found, found + 1);
+  return tile_sets_.front().get();
+}
+
+std::size_t ListPartials::count_scan(std::string_view key) {
+  const auto hash = static_cast<std::uint32_t>(hash_string(key));
+  scan_hashes_.resize(std::min(scan_count_ + 1, kMaxScanHashCount));
+  scan_hashes_[scan_count_++ % kMaxScanHashCount] = hash;
+  return std::ranges::count(scan_hashes_, hash);
+}
+
+TileSet& ListPartials::add_tile_set(const Store& store, std::string key) {
+  if (!log.is_recording()) log.start_recording(store.partials.get_log_start(store.log));
+  if (tile_sets_.size() == kMaxTileSetCount) {
+    discard_tiles(*tile_sets_.back());
+    tile_sets_.pop_back();
+  }
+  auto tile_set = std::make_unique<TileSet>();
+  tile_set->key = std::move(key);
+  tile_set->next_change = {std::max(log.get_start(), store.log.get_end())};
+  return **tile_sets_.insert(tile_sets_.begin(), std::move(tile_set));
+}
+
+void ListPartials::discard_tiles(TileSet& tile_set) {
+  garbage_.push_back(std::exchange(tile_set.tree, {}));
+  tile_set.is_updating = false;
+}
+
+void ListPartials::discard_idle_tile_set(const Store& store) {
+  if (tile_sets_.size() < 2 || tile_sets_.back()->next_change.position >= find_recent_start(store))
+    return;
+  discard_tiles(*tile_sets_.back());
+  tile_sets_.pop_back();
+}
+
+void ListPartials::discard_tile_sets() {
+  for (const auto& tile_set : tile_sets_) discard_tiles(*tile_set);
+  tile_sets_.clear();
+}
+
+void ListPartials::append_write(Store& store, const RowLayout& layout, RowSpan row,
+                                bool is_removal) {
+  log.append_write(RowChange::make_change(store.log.advance_clock(), is_removal, row, layout));
+  if (log.get_byte_count() < trimmed_byte_count_ + kTrimIntervalBytes) return;
+  WorkBudget budget = kTrimBudget;
+  free_unused_memory(store, budget);
+}
+
+void ListPartials::record_insert(Store& store, const RowLayout& layout, RowSpan row,
+                                 bool is_new_key) {
+  if (is_new_key) dead_row_finder.record_insert(get_row_key(row, layout.time_column));
+  append_write(store, layout, row, false);
+}
+
+void ListPartials::record_removal(Store& store, const RowLayout& layout, RowSpan row,
+                                  UndoPosition death) {
+  if (death == kNever) return append_write(store, layout, row, true);
+  log.add_death(RowChange::make_change(death, true, row, layout));
+}
+
+bool ListPartials::free_unused_memory(const Store& store, WorkBudget& budget) {
+  const UndoPosition usable_start = std::max(log.get_start(), store.epochs.front().end);
+  UndoPosition needed_start = kNever;
+  std::erase_if(tile_sets_, [&](const std::unique_ptr<TileSet>& tile_set) {
+    const UndoPosition position = tile_set->next_change.position;
+    if (position < usable_start) {
+      discard_tiles(*tile_set);
+    } else {
+      needed_start = std::min(needed_start, position);
+    }
+    return position < usable_start;
+  });
+  if (tile_sets_.empty()) {
+    dead_row_finder = {};
+  } else {
+    needed_start = std::min(needed_start, find_recent_start(store));
+  }
+  const bool is_trimmed = log.trim_changes(
+      needed_start, std::clamp(row_count * kLogBytesPerRow, kMinLogBytes, kMaxLogBytes), budget);
+  trimmed_byte_count_ = log.get_byte_count();
+  while (!garbage_.empty() && garbage_.back().free_tiles(budget)) garbage_.pop_back();
+  return is_trimmed && garbage_.empty();
+}
+
+std::int64_t ListPartials::take_byte_difference() {
+  std::size_t byte_count = sizeof(*this) + scan_hashes_.size() * sizeof(scan_hashes_[0]) +
+                           log.get_byte_count() + dead_row_finder.get_byte_count();
+  for (const auto& tile_set : tile_sets_)
+    byte_count += sizeof(TileSet) + tile_set->key.size() + tile_set->tree.get_byte_count();
+  for (const TileTree& tree : garbage_) byte_count += tree.get_byte_count();
+  const auto total = static_cast<std::int64_t>(byte_count);
+  return total - std::exchange(reported_byte_count_, total);
+}
+
+}  // namespace epochgraph::graph_internal

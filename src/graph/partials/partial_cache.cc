@@ -1,0 +1,83 @@
+#include "graph/partials/partial_cache.h"
+
+#include "graph/partials/list_partials.h"
+#include "graph/store.h"
+
+namespace epochgraph::graph_internal {
+namespace {
+
+constexpr std::size_t kMinCacheBytes = 8 << 20;
+constexpr WorkBudget kFreeBudget = 5000;
+constexpr int kListsPerStep = 2;
+
+}  // namespace
+
+PartialCache::PartialCache() = default;
+PartialCache::~PartialCache() = default;
+
+ListPartials& PartialCache::find_or_add_list(const ListId& list_id) const {
+  const std::lock_guard lock(mutex_);
+  if (const auto found = lists_.find(list_id); found != lists_.end()) return *found->second;
+  ListPartials& partials = *lists_.emplace(list_id, std::make_unique<ListPartials>()).first->second;
+  queue_.push_back(list_id);
+  return partials;
+}
+
+void PartialCache::update_byte_count(ListPartials& partials) const {
+  if (const std::int64_t difference = partials.take_byte_difference())
+    byte_count_.fetch_add(difference, std::memory_order_relaxed);
+}
+
+bool PartialCache::has_spare_memory(const Store& store) const {
+  return get_byte_count() < std::max<std::size_t>(store.arena.get_used_bytes() / 2, kMinCacheBytes);
+}
+
+ListPartials* PartialCache::find_logged_list(const ListId& list_id) {
+  const auto found = lists_.find(list_id);
+  return found != lists_.end() && found->second->log.is_recording() ? found->second.get() : nullptr;
+}
+
+void PartialCache::log_write(Store& store, const ListId& list_id, RowSpan old_row,
+                             UndoPosition death, RowSpan row) {
+  ListPartials* partials = find_logged_list(list_id);
+  if (partials == nullptr) return;
+  const RowLayout& layout = store.layouts[list_id.key.edge_type.value];
+  if (!old_row.empty()) partials->record_removal(store, layout, old_row, death);
+  if (partials->log.is_recording()) partials->record_insert(store, layout, row, old_row.empty());
+}
+
+void PartialCache::log_removals(Store& store, const ListId& list_id, const EdgeBlock& block,
+                                std::span<const std::uint8_t> indexes) {
+  ListPartials* partials = find_logged_list(list_id);
+  if (partials == nullptr) return;
+  const RowLayout& layout = store.layouts[list_id.key.edge_type.value];
+  const bool may_be_dead = store.tombstones.has_label(list_id.key.neighbor_label);
+  EdgeRow row(layout.get_column_count());
+  for (const std::uint8_t index : indexes) {
+    if (!partials->log.is_recording()) return;
+    block.decode_row(index, row);
+    partials->record_removal(
+        store, layout, row,
+        may_be_dead ? store.tombstones.find_death(list_id, block, index) : kNever);
+  }
+}
+
+void PartialCache::free_unused_memory(const Store& store) {
+  WorkBudget budget = kFreeBudget;
+  for (int count = 0; count < kListsPerStep && !queue_.empty(); ++count) {
+    const auto entry = lists_.find(queue_.front());
+    ListPartials& partials = *entry->second;
+    const bool is_complete = partials.free_unused_memory(store, budget);
+    update_byte_count(partials);
+    if (!is_complete) return;
+    if (partials.is_empty() && partials.applied_epoch < store.epochs.front().epoch) {
+      byte_count_.fetch_sub(partials.get_reported_bytes(), std::memory_order_relaxed);
+      lists_.erase(entry);
+    } else {
+      queue_.push_back(queue_.front());
+    }
+    queue_.pop_front();
+  }
+}
+
+}  // namespace epochgraph::graph_internal

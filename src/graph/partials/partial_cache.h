@@ -1,0 +1,73 @@
+// The stored aggregates of one partition. Reads build and update them; the writer only logs the
+// changed rows of the lists that have some. None is checkpointed and no cursor depends on one, so
+// replicas differ in them.
+// Threads: the const functions are for readers, which share the partition's latch. The others need
+// it exclusively.
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+
+#include <atomic>
+#include <deque>
+#include <memory>
+#include <mutex>
+
+#include "graph/nodes/tombstone_set.h"
+
+namespace epochgraph::graph_internal {
+
+class ListPartials;
+struct Store;
+
+class PartialCache {
+ public:
+  PartialCache();
+  ~PartialCache();
+
+  // The result is valid while the caller holds the latch.
+  ListPartials& find_or_add_list(const ListId& list_id) const;
+  // Called after `partials` has changed.
+  void update_byte_count(ListPartials& partials) const;
+  std::size_t get_byte_count() const { return byte_count_.load(std::memory_order_relaxed); }
+  // The first position from which a log that starts now is complete.
+  UndoPosition get_log_start(const UndoLog& log) const {
+    return std::max(log.get_end(), last_write_position_ + 1);
+  }
+  // False if reads must build no further tile.
+  bool has_spare_memory(const Store& store) const;
+
+  // Called before `row` replaces `old_row`, which is empty for an insert. `death` is the position
+  // of the tombstone that has deleted `old_row`, or kNever.
+  void record_write(Store& store, const UndoLog& log, const ListId& list_id, RowSpan old_row,
+                    UndoPosition death, RowSpan row) {
+    last_write_position_ = log.get_end();
+    if (!lists_.empty()) log_write(store, list_id, old_row, death, row);
+  }
+  // Called before the rows `indexes` of `block` are erased, and before their text cells are freed.
+  void record_removals(Store& store, const ListId& list_id, const EdgeBlock& block,
+                       std::span<const std::uint8_t> indexes) {
+    if (!lists_.empty()) log_removals(store, list_id, block, indexes);
+  }
+  // Performs a short step for the next few lists. Called after the horizon has advanced.
+  void free_unused_memory(const Store& store);
+
+ private:
+  struct ListIdHash {
+    std::size_t operator()(const ListId& list_id) const { return mix_bits(list_id.incarnation); }
+  };
+
+  // Null unless the list's log is recording.
+  ListPartials* find_logged_list(const ListId& list_id);
+  void log_write(Store& store, const ListId& list_id, RowSpan old_row, UndoPosition death,
+                 RowSpan row);
+  void log_removals(Store& store, const ListId& list_id, const EdgeBlock& block,
+                    std::span<const std::uint8_t> indexes);
+
+  UndoPosition last_write_position_ = kBeforeAll;  // An insert may not advance the clock.
+  mutable std::mutex mutex_;                       // Guards `lists_` and `queue_` among readers.
+  mutable absl::flat_hash_map<ListId, std::unique_ptr<ListPartials>, ListIdHash> lists_;
+  mutable std::deque<ListId> queue_;  // The keys of `lists_`, in the order of their next step.
+  mutable std::atomic<std::int64_t> byte_count_ = 0;
+};
+
+}  // namespace epochgraph::graph_internal
