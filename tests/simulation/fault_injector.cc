@@ -123,13 +123,11 @@ Duration FaultInjector::draw_fault_duration() {
   return random_.draw_duration(0ms, random_.draw_bool(0.7) ? 1s : 5s);
 }
 
-void FaultInjector::schedule_repair(std::function<void()> repair, Duration min_delay) {
+void FaultInjector::schedule_repair(std::function<void()> repair) {
   pending_repairs_[++repair_count_] = std::move(repair);
-  simulator_.scheduler.schedule_task(min_delay + draw_fault_duration(),
-                                     [this, index = repair_count_] {
-                                       if (auto entry = pending_repairs_.extract(index))
-                                         entry.mapped()();
-                                     });
+  simulator_.scheduler.schedule_task(draw_fault_duration(), [this, index = repair_count_] {
+    if (auto entry = pending_repairs_.extract(index)) entry.mapped()();
+  });
 }
 
 void FaultInjector::schedule_restart(ServerId id) {
@@ -238,23 +236,25 @@ bool FaultInjector::cut_all_power_with_slow_disks() {
 }
 
 // The sequencers cannot learn the closed epoch from the replicas until the partition returns.
-void FaultInjector::restart_with_late_partition(Duration min_delay) {
+bool FaultInjector::restart_without_partition() {
   const std::vector<ServerId> replicas =
       random_.draw_element(cluster_.get_topology().partitions).replicas;
   for (const ServerDescriptor& server : cluster_.get_topology().servers) {
     simulator_.get_server(server.id).cut_power();
     if (std::ranges::count(replicas, server.id) == 0) cluster_.restart_server(server.id);
   }
-  schedule_repair(
-      [this, replicas] {
-        for (const ServerId id : replicas) schedule_restart(id);
-      },
-      min_delay);
+  schedule_repair([this, replicas] {
+    for (const ServerId id : replicas) schedule_restart(id);
+  });
+  return true;
 }
 
-bool FaultInjector::restart_without_partition() {
-  restart_with_late_partition(0s);
-  return true;
+// An election after a power cut needs the replicas. The leader must not learn their progress.
+void FaultInjector::pause_partition_after_election() {
+  if (!is_active_) return;
+  if (cluster_.get_leaders().empty())
+    return simulator_.scheduler.schedule_task(200us, [this] { pause_partition_after_election(); });
+  pause_partition();
 }
 
 // A write that an acknowledgement has not waited for is durable a few milliseconds later.
@@ -266,7 +266,11 @@ bool FaultInjector::restart_after_acknowledgement() {
   workload_.run_after_acknowledgement([=, this] {
     restore_disks();
     if (!is_active_) return;
-    restart_with_late_partition(3s);  // Longer than the election.
+    for (const ServerDescriptor& server : cluster_.get_topology().servers) {
+      simulator_.get_server(server.id).cut_power();
+      cluster_.restart_server(server.id);
+    }
+    pause_partition_after_election();
     workload_.send_default_reads();
   });
   return true;

@@ -43,8 +43,8 @@ class FaultInjector {
   void inject_next_fault();
   ServerId draw_server();
   Duration draw_fault_duration();
-  void schedule_repair(std::function<void()> repair, Duration min_delay = 0s);
-  void restart_with_late_partition(Duration min_delay);
+  void schedule_repair(std::function<void()> repair);
+  void pause_partition_after_election();
   void schedule_restart(ServerId id);
   void set_disk_latency(Duration latency);
   bool begin_network_partition();
