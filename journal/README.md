@@ -138,6 +138,7 @@ figures are those of the commits that they describe; [docs/](../docs) has the cu
 - [Reading at an unconfirmed time](design/unconfirmed-time.md)
 - [A URL was taken for a local path](design/url-locations.md)
 - [All features in one simulated run](design/combined-simulation.md)
+- [Kafka sources, backups and restores in the simulation](design/simulated-sources-and-restores.md)
 - [An independent test of the input rules](design/input-rules-test.md)
 - [A gateway reaches the leader through a follower](design/leader-relay.md)
 - [Six voters for three zones](design/six-voters.md)
@@ -234,6 +235,7 @@ One entry for each bug of 0.2.0, and for each that a fix caused: who found it, i
 - [LOSS-81: a moved last row proved a wrong offset](bugs/LOSS-81-offset-proved-by-the-last-row.md)
 - [LOSS-82: a map projection of a missing object removed a property](bugs/LOSS-82-map-projection-of-a-missing-object.md)
 - [LOSS-83: in a `coalesce`, a missing parent in an unselected member hides an explicit null](bugs/LOSS-83-missing-parent-in-an-unselected-member.md)
+- [LOSS-85: a backup through a restarted gateway lacked the state of its sources](bugs/LOSS-85-version-of-a-restarted-gateway.md)
 - [WRONG-1: a deposed Kafka leader made stale data look fresh](bugs/WRONG-1-deposed-kafka-leader.md)
 - [WRONG-2: a gateway whose clocks stood still served old data as fresh](bugs/WRONG-2-frozen-gateway.md)
 - [WRONG-3: deleted nodes returned after a halt or an added partition](bugs/WRONG-3-node-deletes-after-halt.md)
@@ -316,6 +318,7 @@ One entry for each bug of 0.2.0, and for each that a fix caused: who found it, i
 - [WRONG-77: an obsolete version of a file hid shifted rows](bugs/WRONG-77-shift-after-a-correction.md)
 - [WRONG-78: a moved last row of a file of 0.2.0 was not checked](bugs/WRONG-78-moved-last-row-of-0-2-0.md)
 - [WRONG-79: a lagging epoch time shortened a suppression](bugs/WRONG-79-suppression-in-an-unconfirmed-backup.md)
+- [WRONG-81: a replaced restore changed the schema of the restored cluster](bugs/WRONG-81-schema-of-a-replaced-restore.md)
 - [CRASH-1: node deletes aborted every server, and again at each restart](bugs/CRASH-1-node-deletes-exhaust-memory.md)
 - [CRASH-2: deleting a hub while memory was short aborted all replicas](bugs/CRASH-2-hub-delete-exhausts-memory.md)
 - [CRASH-3: a schema change that added indexes aborted every server](bugs/CRASH-3-new-index-exhausts-memory.md)
@@ -536,6 +539,7 @@ One entry for each bug of 0.2.0, and for each that a fix caused: who found it, i
 - [PROMISE-121: a promotion waits for a page that would fit (open)](bugs/PROMISE-121-promotion-waits-for-its-estimate.md)
 - [PROMISE-122: a failed conversion in an unselected member invalidates the message](bugs/PROMISE-122-conversion-in-an-unselected-member.md)
 - [PROMISE-123: an obsolete version of a numbered file blocks later corrections](bugs/PROMISE-123-obsolete-version-blocks-a-correction.md)
+- [PROMISE-130: a source that had caught up stayed stale after a truncation](bugs/PROMISE-130-stale-after-a-truncation.md)
 - [TEST-1: `test_unread_responses_are_bounded` failed once in CI](bugs/TEST-1-unread-responses.md)
 - [TEST-2: The comparison with Neo4j accepted wrong results](bugs/TEST-2-neo4j-comparison-accepted-wrong-results.md)
 - [TEST-3: CI's recorded history checks no deadline or freshness](bugs/TEST-3-history-coverage.md)
