@@ -2,12 +2,8 @@
 
 #include <algorithm>
 #include <atomic>
-#include <chrono>
-#include <mutex>
 #include <new>
 #include <stdexcept>
-#include <thread>
-#include <vector>
 
 namespace epochgraph {
 namespace {
@@ -17,44 +13,14 @@ constexpr std::uint64_t kMaxCreditBytes = 4 << 20;
 constexpr std::uint64_t kCreditDivisor = 32;
 
 std::atomic<SpareMemoryReader> spare_memory_reader = nullptr;
+std::atomic<QueryMemoryBudget*> query_budget = nullptr;
 // The growth that this thread accepts before it reads the process's memory again.
 constinit thread_local std::uint64_t credit_bytes = 0;
 
-// Large growths that were accepted so recently that the process's memory may not show them yet.
-class RecentGrants {
- public:
-  // Returns the spare bytes without those grants, and adds `growth_bytes` to them if it fits.
-  std::uint64_t reserve_bytes(SpareMemoryReader read_spare_bytes, std::uint64_t growth_bytes,
-                              std::uint64_t required_bytes) {
-    constexpr std::chrono::milliseconds kGrantLifetime(100);
-    std::uint64_t spare_bytes = read_spare_bytes();
-    const auto now = std::chrono::steady_clock::now();
-    const std::lock_guard lock(mutex_);
-    // This thread has completed its earlier growth.
-    std::erase_if(grants_, [&](const Grant& grant) {
-      return grant.thread == std::this_thread::get_id() || now - grant.time > kGrantLifetime;
-    });
-    for (const Grant& grant : grants_) spare_bytes -= std::min(spare_bytes, grant.byte_count);
-    if (spare_bytes >= required_bytes && growth_bytes > kMaxCreditBytes) {
-      grants_.push_back({std::this_thread::get_id(), now, growth_bytes});
-    }
-    return spare_bytes;
-  }
-
- private:
-  struct Grant {
-    std::thread::id thread;
-    std::chrono::steady_clock::time_point time;
-    std::uint64_t byte_count = 0;
-  };
-
-  std::mutex mutex_;
-  std::vector<Grant> grants_;
-};
-
 }  // namespace
 
-void enable_query_isolation(SpareMemoryReader read_spare_bytes) {
+void enable_query_isolation(SpareMemoryReader read_spare_bytes, QueryMemoryBudget* budget) {
+  query_budget = budget;
   spare_memory_reader = read_spare_bytes;
   credit_bytes = 0;
 }
@@ -67,16 +33,17 @@ void require_spare_memory(std::size_t growth_bytes, std::size_t headroom_bytes) 
   }
   const SpareMemoryReader read_spare_bytes = spare_memory_reader;
   if (read_spare_bytes == nullptr) return;
-  static RecentGrants* const kRecentGrants = new RecentGrants();
+  QueryMemoryBudget* const budget = query_budget;
   const std::uint64_t required_bytes = growth_bytes + headroom_bytes;
-  const std::uint64_t spare_bytes =
-      kRecentGrants->reserve_bytes(read_spare_bytes, growth_bytes, required_bytes);
+  const std::uint64_t spare_bytes = read_spare_bytes();
   credit_bytes = 0;
-  if (spare_bytes < required_bytes) {
+  if (spare_bytes < required_bytes || (growth_bytes > kMaxCreditBytes && budget != nullptr &&
+                                       !budget->try_reserve_growth(growth_bytes))) {
     throw_error(ErrorCode::kThrottled,
                 "a server is low on memory: the query needs {} more bytes, and {} remain for all "
-                "queries",
-                required_bytes, spare_bytes);
+                "queries{}",
+                required_bytes, spare_bytes,
+                budget != nullptr ? budget->describe_largest_consumers() : "");
   }
   credit_bytes = std::min(kMaxCreditBytes, (spare_bytes - required_bytes) / kCreditDivisor);
 }

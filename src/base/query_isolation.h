@@ -13,10 +13,20 @@ namespace epochgraph {
 // Returns the bytes that queries may still allocate in this process.
 using SpareMemoryReader = std::uint64_t (*)();
 
+// Connects queries to the process's memory budget, which is in a higher layer.
+class QueryMemoryBudget {
+ public:
+  virtual ~QueryMemoryBudget() = default;
+  // Promises `byte_count` to the calling thread, which is about to allocate it.
+  virtual bool try_reserve_growth(std::uint64_t byte_count) = 0;
+  virtual std::string describe_largest_consumers() const = 0;
+};
+
 // Called once by a server. Without it, as in tests and fuzzers, require_spare_memory accepts
 // everything, and a failed check or a standard exception other than std::bad_alloc ends the
 // process also inside run_isolated.
-void enable_query_isolation(SpareMemoryReader read_spare_bytes);
+void enable_query_isolation(SpareMemoryReader read_spare_bytes,
+                            QueryMemoryBudget* budget = nullptr);
 
 // Call before or just after a query grows by `growth_bytes`. Throws kThrottled unless
 // `headroom_bytes` then remain. A thread reads the process's memory once per few MiB of growth.

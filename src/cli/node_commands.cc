@@ -6,12 +6,10 @@
 
 #include <csignal>
 
-#include "base/query_isolation.h"
 #include "cli/commands.h"
 #include "config/data_directory.h"
 #include "io/file_descriptor.h"
 #include "server/node_process.h"
-#include "server/query_memory.h"
 
 namespace epochgraph {
 namespace {
@@ -54,7 +52,6 @@ void run_node(const NodeOptions& options) {
         "`epochgraph init` first");
   }
 
-  enable_query_isolation(read_spare_query_bytes);
   NodeProcess process(config, node, options.config_path, options.data_directory);
   running_loop = &process.get_loop();
   std::signal(SIGTERM, stop_running_loop);

@@ -5,7 +5,9 @@
 #include "base/defect.h"
 #include "gateway/ingest/leader_submitter.h"
 #include "kafka/reader/topic_reader.h"
+#include "kafka/state/client_properties.h"
 #include "kafka/state/source_secrets.h"
+#include "resources/memory_budget.h"
 
 namespace epochgraph {
 namespace {
@@ -15,6 +17,8 @@ constexpr Duration kSubmitTimeout = 5s;
 constexpr Duration kResubmitDelay = 200ms;
 constexpr Duration kBatchLimitLifetime = 10min;
 constexpr std::size_t kBatchLimitDivisor = 4;
+// A source on a full node still has to read the deletes that free memory.
+constexpr std::uint64_t kMinBufferBytes = std::uint64_t{8} << 20;
 constexpr std::size_t kMaxUnreachedSamples = 256;
 
 bool has_error_field(const Error& error, std::string_view name) {
@@ -38,6 +42,16 @@ SourceConsumer::~SourceConsumer() {
   if (channel_) channel_->request_stop();
 }
 
+std::int64_t SourceConsumer::reserve_buffers(ClientProperties& properties) {
+  const std::uint64_t byte_count =
+      std::max(context_.memory.get_queue_room(MemoryConsumer::kKafkaSources), kMinBufferBytes);
+  const std::uint64_t pending_bytes =
+      std::min<std::uint64_t>(context_.settings.max_source_pending_bytes, byte_count / 2);
+  reservation_.set_held_bytes(pending_bytes +
+                              limit_default_queue_bytes(properties, byte_count - pending_bytes));
+  return static_cast<std::int64_t>(pending_bytes);
+}
+
 void SourceConsumer::start_threads(ThreadGroup& threads, const Status& admission) {
   auto post_event = [&loop = context_.loop, self = weak_from_this()](ReaderEvent event) {
     loop.post_task([self, event = std::move(event)]() mutable {
@@ -46,11 +60,11 @@ void SourceConsumer::start_threads(ThreadGroup& threads, const Status& admission
         std::visit([&](auto& value) { consumer->handle_event(std::move(value)); }, event);
     });
   };
+  SourceState source = source_;
   channel_ = std::make_shared<ReaderChannel>(
-      context_.runtime, context_.settings.max_source_pending_bytes, post_event);
+      context_.runtime, reserve_buffers(source.definition.properties), post_event);
   // The previous consumer's error stands until this one has reached the brokers.
   if (source_.progress.has_client_error) monitor_error_ = source_.progress.error;
-  SourceState source = source_;
   const Status decryption = decrypt_secrets(context_.keyring, source.definition);
   const auto cursors = read_cursors(context_.get_timeline(), source.name);
   if (!decryption) monitor_error_ = decryption.get_error().message;

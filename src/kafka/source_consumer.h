@@ -15,6 +15,7 @@
 #include "kafka/source_settings.h"
 #include "kafka/state/source_keyring.h"
 #include "kafka/thread_group.h"
+#include "resources/memory_reservation.h"
 
 namespace epochgraph {
 
@@ -24,6 +25,7 @@ struct SourceContext {
   ThreadRuntime& runtime;
   KafkaClientFactory create_client;
   Gateway& gateway;
+  MemoryBudget& memory;
   const SourceSettings& settings;
   SourceKeyring keyring;
   std::size_t descriptors_per_consumer = kDescriptorsPerConsumer;
@@ -87,6 +89,9 @@ class SourceConsumer : public std::enable_shared_from_this<SourceConsumer> {
   void handle_event(CatalogRequest request);
 
   bool is_halted() const { return next_halt_cause_ || !source_.lease.halt_cause.empty(); }
+  // Lowers the default queue size in `properties` to fit the memory budget, and returns the limit
+  // of the pending batches.
+  std::int64_t reserve_buffers(ClientProperties& properties);
   void append_binding_update(std::vector<MetadataUpdate>& updates);
   void append_anchor_updates(std::vector<MetadataUpdate>& updates);
   void submit_batches();
@@ -104,6 +109,8 @@ class SourceConsumer : public std::enable_shared_from_this<SourceConsumer> {
   const MetadataCondition lease_condition_;
   const std::shared_ptr<SourceCounters> counters_;
   std::shared_ptr<ReaderChannel> channel_;
+  // Of the capacity of the fetch queues and the pending batches.
+  MemoryReservation reservation_{context_.memory, MemoryConsumer::kKafkaSources};
 
   std::map<std::uint64_t, PendingBatch> batches_;  // Not yet accepted, in the reader's order.
   std::uint64_t next_batch_id_ = 0;

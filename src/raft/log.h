@@ -47,6 +47,7 @@ class Log {
   void cache_entry(LogIndex index, const Entry& entry);
   // Evicts payloads in the order of their insertion, but none after `durable_index`.
   void evict_payloads(std::uint64_t max_bytes, LogIndex durable_index);
+  std::uint64_t get_cached_bytes() const { return cached_bytes_; }
 
  private:
   struct Slot {

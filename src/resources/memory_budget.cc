@@ -207,6 +207,12 @@ std::uint64_t MemoryBudget::get_queue_limit(MemoryConsumer consumer) const {
   return (get_spare_bytes(MemoryPriority::kRequest) + held_bytes) / kQueueShareDivisor;
 }
 
+std::uint64_t MemoryBudget::get_queue_room(MemoryConsumer consumer) const {
+  const std::uint64_t limit_bytes = get_queue_limit(consumer);
+  return limit_bytes -
+         std::min<std::uint64_t>(limit_bytes, held_bytes_by_consumer_[get_index(consumer)]);
+}
+
 std::vector<ConsumerUsage> MemoryBudget::list_consumers() const {
   std::vector<ConsumerUsage> usages;
   usages.reserve(kMemoryConsumerCount);

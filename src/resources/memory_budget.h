@@ -31,6 +31,10 @@ std::uint64_t compute_memory_reserve(std::uint64_t limit_bytes, std::uint64_t re
 // The available memory that `priority` leaves unused. It also applies to another node's report.
 std::uint64_t compute_memory_floor(MemoryPriority priority, std::uint64_t limit_bytes,
                                    std::uint64_t reserve_bytes);
+// What retained epochs and their catalogs may take of the memory that is available without them.
+constexpr std::uint64_t compute_history_limit(std::uint64_t available_bytes) {
+  return available_bytes / 4;
+}
 
 struct ConsumerUsage {
   std::string_view name;
@@ -64,6 +68,8 @@ class MemoryBudget {
   // What all reservations of `consumer` may hold together: a sixth of the memory that would be
   // available without them. The rest is for their copies, and for the other consumers.
   std::uint64_t get_queue_limit(MemoryConsumer consumer) const;
+  // The part of that limit which no reservation holds.
+  std::uint64_t get_queue_room(MemoryConsumer consumer) const;
   // The lowest limit of the process.
   std::uint64_t get_limit_bytes() const { return limit_bytes_; }
 

@@ -8,8 +8,6 @@
 #include <set>
 #include <tuple>
 
-#include "resources/memory_budget.h"
-
 namespace epochgraph {
 namespace {
 
@@ -87,7 +85,8 @@ ResourceHeadroom compute_headroom(const ResourceSample& sample,
     const std::uint64_t reserve_bytes =
         compute_memory_reserve(limit_bytes, sample.memory.resident_bytes);
     const Headroom memory =
-        limit_log_bytes({kind, limit_bytes, available_bytes, reserve_bytes}, reserve_bytes / 4,
+        limit_log_bytes({kind, limit_bytes, available_bytes, reserve_bytes},
+                        compute_memory_floor(MemoryPriority::kDelete, limit_bytes, reserve_bytes),
                         is_shared ? amplification.host_memory : amplification.process_memory);
     if (std::tie(memory.growth_log_bytes, memory.total_log_bytes) <
         std::tie(headroom.memory.growth_log_bytes, headroom.memory.total_log_bytes)) {
@@ -121,8 +120,8 @@ std::optional<DiskSpace> maintain_ballast(FileSystem& file_system, const std::st
   return file_system.read_disk_space(directory);
 }
 
-ResourceSampler::ResourceSampler(EventLoop& loop, const MemoryMonitor& memory,
-                                 FileSystem& file_system, std::string directory,
+ResourceSampler::ResourceSampler(EventLoop& loop, MemoryBudget& memory, FileSystem& file_system,
+                                 std::string directory,
                                  absl::AnyInvocable<SampleHandler()> begin_sample)
     : loop_(loop),
       memory_(memory),
@@ -135,7 +134,7 @@ void ResourceSampler::start_sampling() {
   loop_.run_on_worker(
       WorkerQueue::kCompute,
       [sample, &memory = memory_, &file_system = file_system_, directory = directory_] {
-        *sample = {memory.read_usage(), maintain_ballast(file_system, directory)};
+        *sample = {memory.measure_usage(), maintain_ballast(file_system, directory)};
       },
       [this, sample, handle_sample = begin_sample_()]() mutable {
         handle_sample(*sample);

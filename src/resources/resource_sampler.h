@@ -12,8 +12,8 @@
 
 #include "io/event_loop.h"
 #include "io/file_system.h"
-#include "io/memory_monitor.h"
 #include "model/catalog.h"
+#include "resources/memory_budget.h"
 #include "resources/resource_headroom.h"
 
 namespace epochgraph {
@@ -56,14 +56,14 @@ class ResourceSampler {
 
   // `directory` is the role's, and holds the ballast file. `begin_sample` is called before each
   // measurement, and returns the handler of its result.
-  ResourceSampler(EventLoop& loop, const MemoryMonitor& memory, FileSystem& file_system,
+  ResourceSampler(EventLoop& loop, MemoryBudget& memory, FileSystem& file_system,
                   std::string directory, absl::AnyInvocable<SampleHandler()> begin_sample);
 
   void start_sampling();
 
  private:
   EventLoop& loop_;
-  const MemoryMonitor& memory_;
+  MemoryBudget& memory_;
   FileSystem& file_system_;
   const std::string directory_;
   absl::AnyInvocable<SampleHandler()> begin_sample_;

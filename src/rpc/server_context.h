@@ -5,13 +5,13 @@
 
 #include "io/event_loop.h"
 #include "io/file_system.h"
-#include "io/memory_monitor.h"
 #include "model/catalog.h"
 #include "rpc/messenger.h"
 
 namespace epochgraph {
 
 class LogBinding;
+class MemoryBudget;
 
 struct ServerContext {
   ServerId server_id;
@@ -23,7 +23,7 @@ struct ServerContext {
   // The catalog of epoch 0, from the configuration file, which may list servers that joined later.
   // All other catalogs come from the log, starting with epoch 1.
   CatalogPtr initial_catalog;
-  const MemoryMonitor& memory;
+  MemoryBudget& memory;               // Of the whole process.
   LogBinding* log_binding = nullptr;  // Null in the simulator.
 };
 

@@ -9,7 +9,6 @@
 namespace epochgraph {
 namespace {
 
-constexpr std::uint64_t kCacheMemoryDivisor = 16;
 constexpr std::int64_t kMinElectionTimeoutMs = 50;
 constexpr Duration kDiskFullRetryDelay = 1s;
 
@@ -62,11 +61,6 @@ Sequencer::~Sequencer() = default;
 
 Status Sequencer::start() {
   RETURN_IF_ERROR(validate_settings(settings_));
-  // The throttle waits for memory that the two caches would not release.
-  for (const MemoryLimit& limit : context_.memory.read_usage().limits) {
-    settings_.cache_bytes = std::min(
-        settings_.cache_bytes, static_cast<std::int64_t>(limit.limit_bytes / kCacheMemoryDivisor));
-  }
   Status status = start_member();
   if (status || !is_disk_full(status.get_error())) return status;
   spdlog::warn("the sequencer waits for disk space: {}", status.get_error().message);
@@ -85,9 +79,10 @@ Status Sequencer::start_member() {
                                  WalOptions{static_cast<std::uint64_t>(settings_.segment_bytes),
                                             context_.loop.generate_random()});
   const std::vector<ServerId> initial_voters = context_.initial_catalog->topology.get_sequencers();
+  context_.memory.measure_usage();
   // The snapshot's state may leave only the memory for a shrunk cache.
-  Result<LoadedState> loaded =
-      store->load_state(initial_voters, settings_.cache_bytes / kShortMemoryCacheDivisor);
+  Result<LoadedState> loaded = store->load_state(
+      initial_voters, compute_cache_bytes(settings_, context_.memory, /*is_memory_short=*/true));
   RETURN_IF_ERROR(loaded);
 
   const raft::StoredState& stored = loaded->raft_state;

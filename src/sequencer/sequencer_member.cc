@@ -156,8 +156,7 @@ void SequencerMember::forward_to_leader(ServerId leader, const RelayedRequest<Re
   if constexpr (!std::is_same_v<Request, FreshnessProbe>) {
     std::size_t byte_count = 0;
     if constexpr (std::is_same_v<Request, SubmitBatch>) byte_count = relayed.request.records.size();
-    if (const Status status = check_relay_capacity(context_, progress_, leader, byte_count);
-        !status) {
+    if (const Status status = check_relay_capacity(context_, leader, byte_count); !status) {
       const RequestOrigin origin{{relayed.gateway}, relayed.request.request_id};
       return context_.messenger.send_message(relayed.gateway,
                                              make_refusal(origin, status.get_error()).reply);
@@ -297,13 +296,23 @@ void SequencerMember::run_iteration() {
                                     now)) {
     wakeup_time = std::min(wakeup_time, slice_feed_.send_epochs(progress_.get_closed_epoch()));
   }
-  const std::int64_t cache_bytes =
-      settings_.cache_bytes / (headroom_.is_memory_short() ? kShortMemoryCacheDivisor : 1);
-  slice_cache_.evict_slices(cache_bytes);
-  driver_.maintain_cache(cache_bytes);
+  maintain_caches();
   if (leader_)
     inbound_link_.record_work(context_.loop.get_time() - context_.loop.get_iteration_time());
   schedule_wakeup(wakeup_time);
+}
+
+void SequencerMember::maintain_caches() {
+  const std::uint64_t cache_bytes =
+      compute_cache_bytes(settings_, context_.memory, headroom_.is_memory_short());
+  slice_cache_.evict_slices(cache_bytes);
+  // Reading an entry back takes more memory than keeping it until it is applied. The bound is the
+  // largest window of a follower, since uncommitted entries have no other.
+  const std::uint64_t unapplied_bytes = std::min(
+      {raft_.get_log().get_bytes_after(history_.get_last_index()),
+       context_.memory.get_limit_bytes() / 4, static_cast<std::uint64_t>(settings_.cache_bytes)});
+  driver_.maintain_cache(cache_bytes, unapplied_bytes);
+  headroom_.record_cached_bytes(raft_.get_log().get_cached_bytes() + slice_cache_.get_byte_count());
 }
 
 void SequencerMember::check_links(MonotonicTime now) {

@@ -52,6 +52,7 @@ class SequencerMember {
   // Resigns if this member leads over a slow link.
   void check_links(MonotonicTime now);
   void run_periodic_work(MonotonicTime now);
+  void maintain_caches();
   // Returns null unless this member leads the current term.
   Leader* update_leader();
   // Decodes a leader's snapshot from the disk, and then replaces the history.

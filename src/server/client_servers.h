@@ -11,10 +11,13 @@ namespace epochgraph {
 struct ClientServers {
   // The arguments outlive this object.
   ClientServers(EpollEventLoop& event_loop, QueryFrontend& frontend, HttpApi& api,
-                const AccessControl& access_control, const NodeSettings& settings)
+                const AccessControl& access_control, const NodeSettings& settings,
+                MemoryBudget& memory)
       : loop(event_loop),
         http(loop, settings.http, [&api] { return api.create_session(); }),
-        bolt(loop, {frontend, access_control, settings.bolt}) {}
+        bolt(loop, {frontend, access_control, settings.bolt}, memory) {
+    http.set_memory_budget(memory);
+  }
 
   // May be called from any thread.
   EpollEventLoop& get_loop() const { return loop; }

@@ -80,6 +80,7 @@ NodeProcess::NodeProcess(const ClusterConfig& config, const NodeConfig& node,
       });
   serve_version_requests(endpoint_.messenger);
   serve_uptime_requests(endpoint_.context);
+  memory_.measure_usage();
   try {
     start_roles(node, config_path);
     if (thread_counts_.worker_count > 0) create_workers(config);
@@ -144,7 +145,7 @@ void NodeProcess::start_roles(const NodeConfig& node, const std::string& config_
   http_api_.emplace(*gateway_, credentials_.get_access_control());
   sources_.emplace(SourceContext{
       context.server_id, loop_, get_thread_runtime(), LibrdkafkaClient::create_client, *gateway_,
-      settings_.sources,
+      memory_, settings_.sources,
       SourceKeyring{credentials_.get_cluster_secret(), credentials_.get_alternate_secret(),
                     resolve_config_path(config_path, "source.secret")}});
   get_or_throw(sources_->supervisor.start());
@@ -183,7 +184,8 @@ void NodeProcess::listen_for_clients(const NodeConfig& node) {
                          [](const auto& worker) { return &worker->get_client_servers(); });
   if (workers_.empty()) {
     servers.push_back(&client_servers_.emplace(loop_, gateway_->get_frontend(), *http_api_,
-                                               credentials_.get_access_control(), settings_));
+                                               credentials_.get_access_control(), settings_,
+                                               memory_));
   }
   clients_.emplace(loop_, std::move(servers), settings_, credentials_.get_client_tls());
   if (!workers_.empty()) {
@@ -224,7 +226,7 @@ void NodeProcess::send_report(ServerId receiver, const ServerReportRequest& requ
 
 MetricSamples NodeProcess::collect_main_metrics() const {
   MetricSamples samples;
-  collect_process_metrics(process_.data_directory, samples);
+  collect_process_metrics(process_.data_directory, process_.memory, samples);
   endpoint_.collect_metrics(samples);
   if (sequencer_) sequencer_->collect_metrics(samples);
   if (storage_) storage_->collect_metrics(samples);

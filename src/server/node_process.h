@@ -13,6 +13,7 @@
 #include "rpc/status_messages.h"
 #include "sequencer/sequencer.h"
 #include "server/client_distributor.h"
+#include "server/query_memory.h"
 #include "server/thread_counts.h"
 #include "server/worker.h"
 
@@ -45,11 +46,13 @@ class NodeProcess {
 
   const NodeSettings settings_;
   const ThreadCounts thread_counts_;
+  LinuxMemoryMonitor memory_monitor_;
+  MemoryBudget memory_{memory_monitor_};  // Outlives the reservations in the loops' tasks.
   EpollEventLoop loop_;
   // They outlive the roles, whose pending callbacks post to them when they are destroyed.
   std::deque<EpollEventLoop> worker_loops_;
   PosixFileSystem file_system_;
-  LinuxMemoryMonitor memory_;
+  QueryMemory query_memory_{loop_, memory_};
   NodeCredentials credentials_;
   const ProcessContext process_;
   PeerEndpoint endpoint_;

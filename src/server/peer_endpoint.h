@@ -17,7 +17,7 @@ struct ProcessContext {
   const NodeCredentials& credentials;
   FileSystem& file_system;
   std::string data_directory;
-  const MemoryMonitor& memory;
+  MemoryBudget& memory;
   std::unique_ptr<LogBinding> log_binding;
 };
 

@@ -3,21 +3,21 @@
 #include <algorithm>
 #include <ctime>
 
-#include "io/linux_memory_monitor.h"
+#include "base/metric_writer.h"
 #include "io/posix_file_system.h"
 #include "resources/resource_sampler.h"
 
 namespace epochgraph {
 
-void collect_process_metrics(const std::string& data_directory, MetricSamples& samples) {
+void collect_process_metrics(const std::string& data_directory, MemoryBudget& budget,
+                             MetricSamples& samples) {
   const auto add_gauge = [&](const char* name, const char* help, std::uint64_t value) {
     samples.push_back({name, help, MetricType::kGauge, static_cast<double>(value)});
   };
   samples.push_back({"process_cpu_seconds_total", "User and system CPU time of the process.",
                      MetricType::kCounter, static_cast<double>(std::clock()) / CLOCKS_PER_SEC});
 
-  static const LinuxMemoryMonitor memory_monitor;
-  const MemoryUsage memory = memory_monitor.read_usage();
+  const MemoryUsage memory = budget.measure_usage();
   add_gauge("process_resident_memory_bytes", "Resident memory of the process.",
             memory.resident_bytes);
   const auto host = std::ranges::find(memory.limits, ResourceKind::kHostMemory, &MemoryLimit::kind);
@@ -33,6 +33,11 @@ void collect_process_metrics(const std::string& data_directory, MetricSamples& s
               tightest.available_bytes);
     add_gauge("memory_reserve_bytes", "Available memory at which ingestion is throttled.",
               tightest.reserve_bytes);
+  }
+  for (const ConsumerUsage& usage : budget.list_consumers()) {
+    MetricWriter(samples).add_gauge("memory_consumer_bytes",
+                                    "Memory that a consumer holds or was promised.",
+                                    usage.byte_count, {{"consumer", std::string(usage.name)}});
   }
   if (const std::optional<DiskSpace> disk = PosixFileSystem().read_disk_space(data_directory)) {
     add_gauge("disk_available_bytes", "Free space on the data directory's file system.",

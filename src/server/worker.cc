@@ -12,9 +12,9 @@ Worker::Worker(EpollEventLoop& loop, const ProcessContext& process, const Cluste
       roles_(endpoint_.context, main_roles, process.settings.gateway, process.settings.storage) {
   loop.enable_busy_polling();
   if (main_api == nullptr) return;
-  client_servers_.emplace(loop, roles_.get_frontend(),
-                          api_.emplace(roles_.get_frontend(), *main_api),
-                          process.credentials.get_access_control(), process.settings);
+  client_servers_.emplace(
+      loop, roles_.get_frontend(), api_.emplace(roles_.get_frontend(), *main_api),
+      process.credentials.get_access_control(), process.settings, process.memory);
 }
 
 void Worker::start_thread(EventLoop& main_loop) {

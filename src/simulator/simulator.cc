@@ -9,8 +9,13 @@ struct SimulatedServer::Thread {
       : loop(simulator.scheduler, simulator.random, server.conditions),
         endpoint(simulator.network, server.id_, loop),
         messenger(endpoint),
-        context{server.id_,   loop, messenger, server.disk, kDataDirectory, server.initial_catalog_,
-                server.memory} {}
+        context{server.id_,
+                loop,
+                messenger,
+                server.disk,
+                kDataDirectory,
+                server.initial_catalog_,
+                *server.memory_budget_} {}
 
   SimulatedLoop loop;
   SimulatedNetwork::Endpoint endpoint;
@@ -25,6 +30,7 @@ SimulatedServer::~SimulatedServer() { destroy_process(); }
 
 ServerContext& SimulatedServer::start_process() {
   GRAPH_CHECK(!has_process(), "server {} already has a process", id_);
+  memory_budget_.emplace(memory);
   return threads_.emplace_back(std::make_unique<Thread>(*this, simulator_))->context;
 }
 
@@ -60,6 +66,7 @@ void SimulatedServer::destroy_process() {
   get_loop().discard_tasks();
   while (!roles_.empty()) roles_.pop_back();
   while (!threads_.empty()) threads_.pop_back();
+  memory_budget_.reset();
 }
 
 SimulatedServer& Simulator::add_server(ServerId id, CatalogPtr initial_catalog) {

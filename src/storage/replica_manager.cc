@@ -178,7 +178,7 @@ void ReplicaManager::finish_copy(PartitionId partition, std::unique_ptr<Partitio
   StorageContext& context = dependencies_.context;
   if (finished_copies_.empty()) first_finish_time_ = context.loop.get_time();
   if (!follower_.try_attach_replica(replica)) finished_copies_.push_back(replica);
-  if (!queued_copies_.empty()) context.memory_guard.record_usage(context.memory.read_usage());
+  if (!queued_copies_.empty()) context.memory.measure_usage();
   start_queued_copies();
   follow_finished_copies();
 }

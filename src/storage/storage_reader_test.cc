@@ -13,6 +13,7 @@
 #include "model/event_parser.h"
 #include "model/schema_json.h"
 #include "query/coordinator/query_execution.h"
+#include "resources/memory_budget.h"
 #include "rpc/read_messages.h"
 #include "simulator/simulator.h"
 #include "storage/fake_sequencer.h"
@@ -225,7 +226,7 @@ class StorageReaderTest : public testing::Test {
   const ServerContext& add_endpoint(ServerId id) {
     Endpoint& endpoint = endpoints_.try_emplace(id, id, endpoints_).first->second;
     contexts_.push_back({id, endpoint.get_loop(), endpoint.get_messenger(), file_system_,
-                         directory_.get_path("data"), initial_catalog_, memory_monitor_});
+                         directory_.get_path("data"), initial_catalog_, memory_budget_});
     return contexts_.back();
   }
 
@@ -280,6 +281,7 @@ class StorageReaderTest : public testing::Test {
   TemporaryDirectory directory_;
   PosixFileSystem file_system_;
   LinuxMemoryMonitor memory_monitor_;
+  MemoryBudget memory_budget_{memory_monitor_};
   FakeLog log_;
   CatalogPtr initial_catalog_;
   std::atomic<Epoch> last_epoch_;

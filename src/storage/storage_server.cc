@@ -61,7 +61,7 @@ class StorageServer::Components final : private StorageEvents {
           "max_background_reads, read_work_per_iteration and wal_segment_bytes must be at least 1");
     }
     maintain_ballast(context_.file_system, context_.directory);
-    context_.memory_guard.record_usage(context_.memory.read_usage());
+    context_.memory.measure_usage();
     RETURN_IF_ERROR(recovery_.start_recovery());
     get_shared_replicas().publish_hosted_partitions(hosting_.get_hosted_partitions());
     sampler_.start_sampling();
@@ -174,13 +174,15 @@ class StorageServer::Components final : private StorageEvents {
 
   ResourceSampler::SampleHandler begin_resource_sample() {
     std::optional<Epoch> measured_epoch;
+    std::uint64_t graph_bytes = 0;
     for (const auto& [partition, replica] : replica_set_.get_replicas()) {
       const Epoch epoch = replica->get_durable_epoch();
       measured_epoch = std::min(measured_epoch.value_or(epoch), epoch);
+      graph_bytes += replica->get_graph_bytes();
     }
+    graph_reservation_.set_held_bytes(graph_bytes);
     const bool is_loading = !recovery_.has_published_replicas();
     return [this, measured_epoch, is_loading](const ResourceSample& sample) {
-      context_.memory_guard.record_usage(sample.memory);
       context_.disk_space = sample.disk;
       context_.checkpoint_bytes = replica_set_.estimate_checkpoint_bytes();
       reporter_.record_headroom(
@@ -274,6 +276,7 @@ class StorageServer::Components final : private StorageEvents {
   std::optional<Checkpointer> checkpointer_;
   std::optional<ReplicaManager> manager_;
   ResourceSampler sampler_;
+  MemoryReservation graph_reservation_{context_.memory, MemoryConsumer::kGraph};
   OwnedTimer periodic_timer_;
   bool is_progress_deferred_ = false;
 };

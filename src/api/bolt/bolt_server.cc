@@ -5,7 +5,6 @@
 #include <algorithm>
 
 #include "io/epoll_event_loop.h"
-#include "io/linux_memory_monitor.h"
 
 namespace epochgraph {
 namespace {
@@ -14,9 +13,7 @@ constexpr std::size_t kMaxBufferedBytes = 128 << 10;  // Of the input, and of th
 // All connections together buffer at most this many times bolt_max_open_result_bytes.
 constexpr std::int64_t kMaxFullTransactionCount = 2;
 constexpr std::size_t kMaxUnchargedInputBytes = 32 << 10;
-// The input of all connections takes at most this share of the available memory, but has room for
-// this many messages of bolt_max_message_bytes.
-constexpr std::uint64_t kAvailableMemoryDivisor = 4;
+// The input of all connections always has room for this many messages of bolt_max_message_bytes.
 constexpr std::int64_t kMinFullMessageCount = 4;
 
 }  // namespace
@@ -36,8 +33,8 @@ class BoltServer::Connection final : private StreamHandler, private bolt::Transp
     server_.connection_count_.add_amount(1);
   }
   ~Connection() override {
-    if (charged_bytes_ > 0) server_.buffer_ledger_->set_usage({&server_, id_}, 0, {});
-    if (charged_input_bytes_ > 0) server_.input_ledger_->set_usage({&server_, id_}, 0, {});
+    charge_bytes(*server_.buffer_ledger_, server_.buffer_reservation_, charged_bytes_, 0);
+    charge_bytes(*server_.input_ledger_, server_.input_reservation_, charged_input_bytes_, 0);
     server_.connection_count_.add_amount(-1);
   }
 
@@ -98,20 +95,22 @@ class BoltServer::Connection final : private StreamHandler, private bolt::Transp
 
   void update_charged_bytes() {
     const std::size_t byte_count = session_->get_buffered_bytes() + stream_->get_queued_bytes();
-    charge_bytes(*server_.buffer_ledger_, charged_bytes_,
+    charge_bytes(*server_.buffer_ledger_, server_.buffer_reservation_, charged_bytes_,
                  byte_count > 2 * kMaxBufferedBytes ? byte_count : 0);
     const std::size_t input_bytes =
         session_->get_incoming_bytes() + stream_->get_held_input_bytes();
-    charge_bytes(*server_.input_ledger_, charged_input_bytes_,
+    charge_bytes(*server_.input_ledger_, server_.input_reservation_, charged_input_bytes_,
                  input_bytes > kMaxUnchargedInputBytes ? input_bytes : 0);
   }
 
-  // `charged_bytes` is this connection's amount in `ledger`.
-  void charge_bytes(BufferLedger& ledger, std::int64_t& charged_bytes, std::size_t byte_count) {
+  // `charged_bytes` is this connection's amount in `ledger` and in `reservation`.
+  void charge_bytes(BufferLedger& ledger, MemoryReservation& reservation,
+                    std::int64_t& charged_bytes, std::size_t byte_count) {
     const std::int64_t previous_bytes =
         std::exchange(charged_bytes, static_cast<std::int64_t>(byte_count));
     if (charged_bytes == 0 && previous_bytes == 0) return;
     ledger.set_usage({&server_, id_}, charged_bytes, activity_time_);
+    reservation.set_held_bytes(reservation.get_held_bytes() + charged_bytes - previous_bytes);
     if (charged_bytes <= previous_bytes) return;
     // Deferred, because a connection on the call stack must not be destroyed.
     server_.loop_.cancel_timer(server_.limit_timer_);
@@ -130,8 +129,11 @@ class BoltServer::Connection final : private StreamHandler, private bolt::Transp
   bool is_closing_ = false;
 };
 
-BoltServer::BoltServer(EpollEventLoop& loop, const bolt::Services& services)
-    : loop_(loop), services_(services) {
+BoltServer::BoltServer(EpollEventLoop& loop, const bolt::Services& services, MemoryBudget& memory)
+    : loop_(loop),
+      services_(services),
+      buffer_reservation_(memory, MemoryConsumer::kBoltResults),
+      input_reservation_(memory, MemoryConsumer::kBoltRequests) {
   check_connections();
 }
 
@@ -178,27 +180,21 @@ void BoltServer::check_connections() {
     connection->send_keep_alive();
     connection->release_consumed_input();
   }
-  update_input_limit();
   check_timer_ = loop_.start_timer(bolt::kKeepAliveInterval, [this] { check_connections(); });
 }
 
-void BoltServer::update_input_limit() {
-  static const LinuxMemoryMonitor memory_monitor;
-  std::uint64_t available_bytes = UINT64_MAX;
-  for (const MemoryLimit& limit : memory_monitor.read_usage().limits) {
-    available_bytes = std::min(available_bytes, limit.available_bytes);
-  }
+std::int64_t BoltServer::compute_input_limit() const {
   const std::int64_t message_bytes =
       std::min(services_.settings.bolt_max_message_bytes, INT64_MAX / kMinFullMessageCount);
-  max_input_bytes_ = std::max(static_cast<std::int64_t>(available_bytes / kAvailableMemoryDivisor),
-                              kMinFullMessageCount * message_bytes);
+  return std::max(static_cast<std::int64_t>(input_reservation_.get_queue_limit()),
+                  kMinFullMessageCount * message_bytes);
 }
 
 void BoltServer::enforce_buffer_limit() {
   for (const bool is_input : {false, true}) {
     BufferLedger& ledger = is_input ? *input_ledger_ : *buffer_ledger_;
     const std::int64_t max_bytes =
-        is_input ? max_input_bytes_
+        is_input ? compute_input_limit()
                  : kMaxFullTransactionCount * services_.settings.bolt_max_open_result_bytes;
     while (const auto key = ledger.take_excess_connection(max_bytes, loop_.get_time())) {
       if (key->first == this) {
@@ -219,7 +215,7 @@ void BoltServer::close_excess_connection(std::uint64_t id, bool is_input) {
       entry->second->get_charged_bytes(is_input),
       is_input ? fmt::format("the input of all connections exceeds {} bytes, their share of the "
                              "available memory",
-                             max_input_bytes_)
+                             compute_input_limit())
                : fmt::format("all connections exceed {} times bolt_max_open_result_bytes",
                              kMaxFullTransactionCount));
   connections_.erase(entry);

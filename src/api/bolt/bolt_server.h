@@ -9,6 +9,7 @@
 #include "api/bolt/session.h"
 #include "base/shared_counter.h"
 #include "io/stream.h"
+#include "resources/memory_reservation.h"
 
 namespace epochgraph {
 
@@ -16,7 +17,7 @@ inline constexpr Duration kBoltAuthenticationTimeout = 30s;
 
 class BoltServer {
  public:
-  BoltServer(EpollEventLoop& loop, const bolt::Services& services);
+  BoltServer(EpollEventLoop& loop, const bolt::Services& services, MemoryBudget& memory);
   ~BoltServer();
 
   // The limits then apply to the connections of both servers together. Call it before the first.
@@ -35,7 +36,7 @@ class BoltServer {
   // Sends keep-alives and closes idle connections.
   void check_connections();
   void enforce_buffer_limit();
-  void update_input_limit();
+  std::int64_t compute_input_limit() const;
   // `is_input` selects the ledger whose limit the connection has exceeded.
   void close_excess_connection(std::uint64_t id, bool is_input);
 
@@ -45,7 +46,9 @@ class BoltServer {
   std::shared_ptr<BufferLedger> buffer_ledger_ = std::make_shared<BufferLedger>();
   // Of received bytes that no complete message has consumed.
   std::shared_ptr<BufferLedger> input_ledger_ = std::make_shared<BufferLedger>();
-  std::int64_t max_input_bytes_ = 0;
+  // This server's parts of the two ledgers.
+  MemoryReservation buffer_reservation_;
+  MemoryReservation input_reservation_;
   std::shared_ptr<EvictableSockets> unauthenticated_sockets_ = std::make_shared<EvictableSockets>();
   std::uint64_t next_connection_id_ = 0;
   std::map<std::uint64_t, std::unique_ptr<Connection>> connections_;  // By id.

@@ -151,16 +151,22 @@ void HttpConnection::handle_headers() {
 
 void HttpConnection::account_body_bytes() {
   const std::int64_t growth = std::ssize(request_.body) - accounted_body_bytes_;
-  const std::int64_t limit = server_.max_buffered_body_bytes;
-  if (parser_ && !parser_->is_done() && growth > 0 &&
-      server_.buffered_body_bytes.get_total() + growth > limit) {
-    refusal_ = make_error(ErrorCode::kThrottled,
-                          "incomplete requests exceed max_buffered_request_bytes ({})", limit);
-    parser_->discard_body();
+  if (parser_ && !parser_->is_done() && growth > 0) {
+    const auto queue_limit = static_cast<std::int64_t>(server_.body_reservation.get_queue_limit());
+    const std::int64_t limit =
+        std::max(std::min(server_.settings.max_buffered_request_bytes, queue_limit),
+                 server_.settings.max_request_bytes);
+    if (server_.buffered_body_bytes.get_total() + growth > limit) {
+      refusal_ = make_error(ErrorCode::kThrottled,
+                            "incomplete requests exceed max_buffered_request_bytes ({}){}", limit,
+                            server_.body_reservation.describe_largest_consumers());
+      parser_->discard_body();
+    }
   }
   const std::int64_t body_bytes = parser_ && !parser_->is_done() ? std::ssize(request_.body) : 0;
   server_.buffered_body_bytes.add_amount(body_bytes -
                                          std::exchange(accounted_body_bytes_, body_bytes));
+  server_.body_reservation.set_held_bytes(server_.buffered_body_bytes.get_own_amount());
 }
 
 void HttpConnection::dispatch_request() {

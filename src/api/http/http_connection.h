@@ -9,6 +9,7 @@
 #include "api/http/http_parser.h"
 #include "api/http/http_server.h"
 #include "base/shared_counter.h"
+#include "resources/memory_reservation.h"
 
 namespace epochgraph {
 
@@ -25,7 +26,8 @@ struct HttpServerState {
   SharedCounter buffered_body_bytes;  // Of requests that are not complete yet.
   SharedCounter unsent_bytes;         // Of responses that the kernel has not accepted yet.
   std::shared_ptr<EvictableSockets> unauthenticated_sockets = std::make_shared<EvictableSockets>();
-  std::int64_t max_buffered_body_bytes = 0;
+  MemoryReservation body_reservation;
+  MemoryReservation response_reservation;
   std::uint64_t request_count = 0;
   std::uint64_t refused_request_count = 0;
   std::uint64_t adopted_connection_count = 0;

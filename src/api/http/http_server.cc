@@ -3,7 +3,6 @@
 #include <algorithm>
 
 #include "api/http/http_connection.h"
-#include "io/linux_memory_monitor.h"
 
 namespace epochgraph {
 namespace {
@@ -13,11 +12,6 @@ constexpr Duration kExpiryCheckInterval = 1s;
 constexpr Duration kMaxOutputStall = 2s;
 // Connections above max_connections get an error response. Past this many, they are just closed.
 constexpr std::int64_t kMaxRefusedConnections = 256;
-// Partly received bodies take this share of the process's memory limit, and allocate up to twice
-// it.
-constexpr std::uint64_t kBodyMemoryDivisor = 8;
-// And at most this share of the available memory, which is little on a full storage node.
-constexpr std::uint64_t kAvailableMemoryDivisor = 4;
 
 }  // namespace
 
@@ -28,8 +22,8 @@ void HttpServerSettings::visit_settings(SettingVisitor& visitor) {
   visitor.visit("max_pipelined_requests", max_pipelined_requests,
                 "Unanswered requests of one connection at which reading from it pauses.");
   visitor.visit("max_buffered_request_bytes", max_buffered_request_bytes,
-                "Size of all partly received requests, at most an eighth of the memory limit; "
-                "further ones fail with THROTTLED.");
+                "Size of all partly received requests, at most a sixth of the available "
+                "memory; further ones fail with THROTTLED.");
   visitor.visit("max_connections", max_connections,
                 "HTTP connections of one gateway; further ones fail with UNAVAILABLE.");
   visitor.visit("idle_timeout_ms", idle_timeout_ms,
@@ -142,19 +136,12 @@ void HttpServer::accept_connection(std::unique_ptr<Stream> stream) {
   }
 }
 
-void HttpServer::update_body_limit() {
-  static const LinuxMemoryMonitor memory_monitor;
-  std::int64_t limit_bytes = state_->settings.max_buffered_request_bytes;
-  for (const MemoryLimit& limit : memory_monitor.read_usage().limits) {
-    limit_bytes = std::min(limit_bytes, static_cast<std::int64_t>(std::min(
-                                            limit.limit_bytes / kBodyMemoryDivisor,
-                                            limit.available_bytes / kAvailableMemoryDivisor)));
-  }
-  state_->max_buffered_body_bytes = std::max(limit_bytes, state_->settings.max_request_bytes);
+void HttpServer::set_memory_budget(MemoryBudget& budget) {
+  state_->body_reservation = {budget, MemoryConsumer::kHttpRequests};
+  state_->response_reservation = {budget, MemoryConsumer::kHttpResponses};
 }
 
 void HttpServer::close_expired_connections() {
-  update_body_limit();
   std::vector<std::shared_ptr<HttpConnection>> connections;
   for (const auto& [key, connection] : state_->connections) {
     connection->account_unsent_bytes();
@@ -171,6 +158,7 @@ void HttpServer::close_expired_connections() {
       connection->close_if_expired(now);
     }
   }
+  state_->response_reservation.set_held_bytes(state_->unsent_bytes.get_own_amount());
   expiry_timer_ =
       state_->loop.start_timer(kExpiryCheckInterval, [this] { close_expired_connections(); });
 }

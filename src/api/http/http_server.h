@@ -18,6 +18,7 @@
 namespace epochgraph {
 
 class HttpConnection;
+class MemoryBudget;
 struct HttpServerState;
 
 struct HttpServerSettings {
@@ -111,6 +112,8 @@ class HttpServer {
 
   // The limits then apply to the connections of both servers together. Call it before the first.
   void share_limits_with(const HttpServer& other);
+  // Buffered requests and responses then count in `budget`. Call it before the first connection.
+  void set_memory_budget(MemoryBudget& budget);
   void accept_connection(std::unique_ptr<Stream> stream);
   // May be called from any thread.
   EvictableSockets& get_unauthenticated_sockets() const;
@@ -134,7 +137,6 @@ class HttpServer {
   HttpConnection& add_connection(std::unique_ptr<Stream> stream,
                                  std::shared_ptr<HttpSession> session);
   void close_expired_connections();
-  void update_body_limit();
 
   std::unique_ptr<HttpServerState> state_;
   SessionFactory session_factory_;

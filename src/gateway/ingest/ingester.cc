@@ -8,6 +8,7 @@
 #include "gateway/view/restore_state.h"
 #include "model/event_parser.h"
 #include "model/record_summary.h"
+#include "resources/memory_budget.h"
 
 namespace epochgraph {
 namespace {
@@ -19,28 +20,17 @@ constexpr Duration kSuppressionCountTimeout = 5s;
 constexpr std::size_t kMaxStreamErrorCount = 1024;
 // The reserve for deletes is this fraction of max_ingest_bytes, in addition to it.
 constexpr std::int64_t kReserveDivisor = 4;
-// Waiting requests take at most this fraction of the memory that would be available without them.
-// The rest is for parsing them, for bodies that are still arriving, and for the node's other roles.
-constexpr std::uint64_t kAvailableMemoryDivisor = 6;
-constexpr Duration kMemorySampleInterval = 250ms;
-// A smaller body is not worth a measurement of the memory.
-constexpr std::size_t kMinMeasuredBodyBytes = 256 << 10;
 // For the growing buffer of the encoded events, and their copies in a message to the leader.
 constexpr std::uint64_t kMemoryBytesPerBodyByte = 4;
 
-Status check_body_memory(std::size_t body_bytes, const MemoryMonitor& memory) {
-  if (body_bytes < kMinMeasuredBodyBytes) return {};
+Status reserve_parse_memory(std::size_t body_bytes, MemoryReservation& reservation) {
+  if (body_bytes < kMinReservedRequestBytes) return {};
   const std::uint64_t required_bytes = kMemoryBytesPerBodyByte * body_bytes;
-  for (const MemoryLimit& limit : memory.read_usage().limits) {
-    if (limit.available_bytes >= required_bytes) continue;
-    Error error = make_error(
-        ErrorCode::kThrottled,
-        "this gateway is low on memory: {} KiB are available ({}); the request counts as {} KiB",
-        limit.available_bytes >> 10, get_resource_name(limit.kind), required_bytes >> 10);
-    error.fields.push_back({"charged_bytes", static_cast<std::int64_t>(required_bytes)});
-    return error;
-  }
-  return {};
+  const Status status = reservation.reserve_bytes(MemoryPriority::kRequest, required_bytes);
+  if (status) return {};
+  Error error = make_error(ErrorCode::kThrottled, "this gateway is {}", status.get_error().message);
+  error.fields.push_back({"charged_bytes", static_cast<std::int64_t>(required_bytes)});
+  return error;
 }
 
 bool has_upsert(const Result<EventBatch>& batch) {
@@ -74,6 +64,7 @@ struct Ingester::Job {
   std::uint64_t last_seq = 0;
   std::uint64_t skipped_count = 0;
   std::optional<ReplaySums> replay_sums;
+  MemoryReservation parse_reservation;
 };
 
 void Ingester::ingest_events(IngestRequest request, StreamCallback callback) {
@@ -95,7 +86,8 @@ void Ingester::ingest_events(IngestRequest request, StreamCallback callback) {
     return callback(make_error(ErrorCode::kThrottled,
                                "{} ingestion requests already wait in this gateway", job_count_));
   }
-  if (const Status status = check_body_memory(request.body.size(), memory_); !status) {
+  MemoryReservation parse_reservation(memory_, MemoryConsumer::kIngestRequests);
+  if (const Status status = reserve_parse_memory(request.body.size(), parse_reservation); !status) {
     return callback(status.get_error());
   }
   ++job_count_;
@@ -104,6 +96,7 @@ void Ingester::ingest_events(IngestRequest request, StreamCallback callback) {
   const MonotonicTime deadline = compute_reply_deadline(now, request.timeout);
   const auto job =
       std::make_shared<Job>(Job{std::move(request), std::move(callback), now, deadline});
+  job->parse_reservation = std::move(parse_reservation);
   const std::size_t pending_bytes = get_pending_bytes();
   const bool is_full =
       pending_bytes > 0 &&
@@ -120,21 +113,14 @@ void Ingester::ingest_events(IngestRequest request, StreamCallback callback) {
     reserved_bytes_ += job->reserved_bytes;
   }
   body_bytes_ += job->request.body.size();
+  update_reservation();
   parse_body(job);
 }
 
 // Requests wait because of throttling, often for the memory of this very process.
-std::int64_t Ingester::compute_byte_limit() {
-  const MonotonicTime now = loop_.get_iteration_time();
-  if (now < next_memory_sample_time_) return byte_limit_;
-  next_memory_sample_time_ = now + kMemorySampleInterval;
-  byte_limit_ = settings_.max_ingest_bytes;
-  for (const MemoryLimit& limit : memory_.read_usage().limits) {
-    const std::uint64_t share =
-        (limit.available_bytes + get_pending_bytes()) / kAvailableMemoryDivisor;
-    byte_limit_ = std::min(byte_limit_, static_cast<std::int64_t>(share));
-  }
-  return byte_limit_;
+std::int64_t Ingester::compute_byte_limit() const {
+  return std::min(settings_.max_ingest_bytes,
+                  static_cast<std::int64_t>(reservation_.get_queue_limit()));
 }
 
 // Early requests must not lock out the one for which they wait. So one request at a time that waits
@@ -156,14 +142,18 @@ bool Ingester::is_early(std::string_view stream, std::uint64_t first_seq) const 
 void Ingester::refuse_job(const JobPtr& job) {
   std::string().swap(job->request.body);
   job->batch = EventBatch();
+  job->parse_reservation.release_promised_bytes();
   release_unblocking_slot(*job);
   reserved_bytes_ -= std::exchange(job->reserved_bytes, 0);
   Error error =
       make_error(ErrorCode::kThrottled,
                  "{} bytes of events already wait in this gateway; max_ingest_bytes is {}",
                  get_pending_bytes(), settings_.max_ingest_bytes);
-  if (byte_limit_ < settings_.max_ingest_bytes)
-    error.message += fmt::format(", and its available memory allows {}", byte_limit_);
+  if (const std::int64_t byte_limit = compute_byte_limit();
+      byte_limit < settings_.max_ingest_bytes) {
+    error.message += fmt::format(", and its available memory allows {}{}", byte_limit,
+                                 memory_.describe_largest_consumers());
+  }
   if (const std::string_view reason = submitter_.get_throttle_message(); !reason.empty()) {
     error.message += fmt::format("; {}", reason);
   }
@@ -232,10 +222,12 @@ void Ingester::handle_parsed_body(const JobPtr& job) {
       std::move(batch.records), job->deadline,
       [this, job, is_early_job](Result<Acceptance> acceptance) {
         early_job_count_ -= is_early_job ? 1 : 0;
+        update_reservation();
         release_unblocking_slot(*job);
         if (!acceptance) return finish_job(*job, acceptance.get_error());
         handle_acceptance(job, *std::move(acceptance));
       });
+  update_reservation();
 }
 
 // Another gateway may have acknowledged a schema that this one has not received yet.
@@ -268,7 +260,9 @@ void Ingester::release_body(Job& job) {
   GRAPH_CHECK(job.request.body.size() <= body_bytes_, "a body has {} of the {} counted bytes",
               job.request.body.size(), body_bytes_);
   body_bytes_ -= job.request.body.size();
+  update_reservation();
   std::string().swap(job.request.body);
+  job.parse_reservation.release_promised_bytes();
 }
 
 void Ingester::handle_acceptance(const JobPtr& job, Acceptance acceptance) {
@@ -291,11 +285,13 @@ void Ingester::handle_acceptance(const JobPtr& job, Acceptance acceptance) {
       follower_.get_timeline().find_epoch_with_position(stream, job->last_seq);
   const Epoch epoch = known_epoch.value_or(acceptance.epoch);
   body_bytes_ += acceptance.new_records.size();
+  update_reservation();
   waiters_.wait_until_saved(
       epoch, job->deadline,
       [this, job, acceptance = std::move(acceptance)](const Status& status) mutable {
         if (status) return acknowledge_job(job, std::move(acceptance));
         body_bytes_ -= acceptance.new_records.size();
+        update_reservation();
         finish_job(*job, status.get_error());
       });
 }
@@ -304,6 +300,7 @@ void Ingester::acknowledge_job(const JobPtr& job, Acceptance acceptance) {
   auto send_reply = [this, job, byte_count = acceptance.new_records.size()](
                         std::optional<std::uint64_t> suppressed_count) {
     body_bytes_ -= byte_count;
+    update_reservation();
     StreamProgress progress = get_stream_progress(job->request.stream);
     progress.suppressed_count = suppressed_count;
     finish_job(*job, progress);

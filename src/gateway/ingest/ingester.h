@@ -12,6 +12,7 @@
 #include "gateway/ingest/leader_submitter.h"
 #include "gateway/ingest/suppression_counter.h"
 #include "gateway/view/view_waiters.h"
+#include "resources/memory_reservation.h"
 
 namespace epochgraph {
 
@@ -24,7 +25,7 @@ class Ingester {
 
   Ingester(EventLoop& loop, const GatewaySettings& settings, const ClusterFollower& follower,
            ViewWaiters& waiters, LeaderSubmitter& submitter, ReadDispatcher& dispatcher,
-           IngestMetrics& metrics, const MemoryMonitor& memory)
+           IngestMetrics& metrics, MemoryBudget& memory)
       : loop_(loop),
         settings_(settings),
         follower_(follower),
@@ -47,7 +48,8 @@ class Ingester {
   using JobPtr = std::shared_ptr<Job>;
 
   // max_ingest_bytes, or less while the process is short of memory.
-  std::int64_t compute_byte_limit();
+  std::int64_t compute_byte_limit() const;
+  void update_reservation() { reservation_.set_held_bytes(get_pending_bytes()); }
   bool may_unblock_early_requests(const IngestRequest& request) const;
   bool is_early(std::string_view stream, std::uint64_t first_seq) const;
   void refuse_job(const JobPtr& job);
@@ -68,9 +70,8 @@ class Ingester {
   LeaderSubmitter& submitter_;
   SuppressionCounter suppression_counter_;
   IngestMetrics& metrics_;
-  const MemoryMonitor& memory_;
-  std::int64_t byte_limit_ = 0;  // Valid until next_memory_sample_time_.
-  MonotonicTime next_memory_sample_time_ = MonotonicTime::min();
+  MemoryBudget& memory_;
+  MemoryReservation reservation_{memory_, MemoryConsumer::kIngestRequests};
   std::size_t body_bytes_ = 0;  // Also of the records that are kept for `suppression_counter_`.
   // Of requests without upserts that arrived while others filled max_ingest_bytes.
   std::size_t reserved_bytes_ = 0;

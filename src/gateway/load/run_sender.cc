@@ -68,21 +68,23 @@ Status RunSender::encode_run(const LoadRun& run, const Catalog& catalog, Encoded
   return {};
 }
 
-Status RunSender::check_run_memory(std::size_t byte_count) const {
+Result<MemoryReservation> RunSender::reserve_run_memory(std::size_t byte_count) const {
   if (std::cmp_greater_equal(pending_bytes_, settings_.max_ingest_bytes)) {
     return make_error(ErrorCode::kThrottled,
                       "the pending runs of this gateway exceed max_ingest_bytes ({})",
                       settings_.max_ingest_bytes);
   }
-  // The pending runs may not have been split yet.
-  const std::uint64_t required_bytes = kMemoryBytesPerRunByte * (pending_bytes_ + byte_count);
-  for (const MemoryLimit& limit : context_.memory.read_usage().limits) {
-    if (required_bytes <= limit.available_bytes) continue;
-    return make_error(ErrorCode::kThrottled,
-                      "this gateway is low on memory: {} KiB are available; its runs need {} KiB",
-                      limit.available_bytes >> 10, required_bytes >> 10);
+  // Further runs only add speed, so they leave a storage role in this process its reserve.
+  const MemoryPriority priority =
+      runs_.empty() ? MemoryPriority::kRequest : MemoryPriority::kMaintenance;
+  MemoryReservation reservation(context_.memory, MemoryConsumer::kBulkLoads);
+  if (const Status status =
+          reservation.reserve_bytes(priority, kMemoryBytesPerRunByte * byte_count);
+      !status) {
+    return make_error(ErrorCode::kThrottled, "this gateway is {}", status.get_error().message);
   }
-  return {};
+  reservation.set_held_bytes(byte_count);
+  return reservation;
 }
 
 CatalogPtr RunSender::get_loaded_catalog(const CatalogPtr& catalog) {
@@ -94,12 +96,12 @@ CatalogPtr RunSender::get_loaded_catalog(const CatalogPtr& catalog) {
 
 void RunSender::send_run(LoadRun run, std::unique_ptr<std::string> body, const CatalogPtr& catalog,
                          MonotonicTime deadline, StatusCallback callback) {
-  if (Status status = check_run_memory(body->size()); !status) return callback(std::move(status));
+  Result<MemoryReservation> reservation = reserve_run_memory(body->size());
+  if (!reservation) return callback(reservation.get_error());
   const std::uint64_t id = context_.loop.generate_random();
   pending_bytes_ += body->size();
-  const std::size_t byte_count = body->size();
   runs_[id] = {std::move(run), std::move(body),     get_loaded_catalog(catalog),
-               deadline,       std::move(callback), byte_count};
+               deadline,       std::move(callback), *std::move(reservation)};
   start_split(id);
 }
 
@@ -142,6 +144,7 @@ void RunSender::start_delivery(std::uint64_t id) {
   PendingRun& run = runs_.at(id);
   run.input.records = {};
   run.body.reset();
+  run.reservation.release_promised_bytes();
   for (PartitionId partition; partition.value < run.catalog->get_partition_count(); ++partition) {
     for (const ServerId server : run.catalog->topology.partitions[partition.value].replicas)
       run.targets[server].partitions.push_back(partition);
@@ -214,7 +217,7 @@ void RunSender::advance_run(std::uint64_t id) {
 
 void RunSender::finish_run(std::uint64_t id, Status status) {
   PendingRun run = std::move(runs_.extract(id).mapped());
-  pending_bytes_ -= run.byte_count;
+  pending_bytes_ -= run.reservation.get_held_bytes();
   run.callback(std::move(status));
 }
 

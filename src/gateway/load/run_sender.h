@@ -12,6 +12,7 @@
 
 #include "gateway/load/load_types.h"
 #include "gateway/view/view_waiters.h"
+#include "resources/memory_reservation.h"
 #include "rpc/load_messages.h"
 
 namespace epochgraph {
@@ -48,14 +49,14 @@ class RunSender {
     CatalogPtr catalog;
     MonotonicTime deadline;
     StatusCallback callback;
-    std::size_t byte_count = 0;
+    MemoryReservation reservation;  // Holds the size of the body.
     std::shared_ptr<const EncodedRun> encoded;
     std::map<ServerId, Target> targets;  // The servers that have not stored it.
     std::optional<MonotonicTime> majority_time;
   };
 
   static Status encode_run(const LoadRun& run, const Catalog& catalog, EncodedRun& encoded);
-  Status check_run_memory(std::size_t byte_count) const;
+  Result<MemoryReservation> reserve_run_memory(std::size_t byte_count) const;
   CatalogPtr get_loaded_catalog(const CatalogPtr& catalog);
   void start_split(std::uint64_t id);
   // Splits the run again if the announcement demotes an index, whose values would otherwise go to

@@ -18,6 +18,8 @@ struct MaintenanceLimits {
   bool may_purge_early = true;
   // The moves of those rows are spread over retention periods, but not over more than this time.
   std::int64_t max_purge_duration_ms = std::numeric_limits<std::int64_t>::max();
+  // The growth that recomputable caches may take. They are discarded once `spare_bytes` is 0.
+  std::uint64_t cache_bytes = std::numeric_limits<std::uint64_t>::max();
 };
 
 // The work that MaintenanceLimits hold back.

@@ -135,6 +135,17 @@ Status check_properties_are_unredacted(const ClientProperties& properties) {
   return {};
 }
 
+std::size_t limit_default_queue_bytes(ClientProperties& properties, std::size_t max_bytes) {
+  const auto& [name, default_kibibytes] = kDefaultQueueLimits.back();
+  std::string& value = properties[std::string(name)];
+  std::uint32_t kibibytes = 0;
+  if (!absl::SimpleAtoi(value, &kibibytes)) {
+    kibibytes = static_cast<std::uint32_t>(std::min(default_kibibytes, max_bytes >> 10));
+    value = std::to_string(kibibytes);
+  }
+  return std::size_t{kibibytes} << 10;
+}
+
 bool divide_queue_limits(ClientProperties& properties, std::size_t partition_count,
                          std::size_t min_share) {
   for (const auto& [name, default_total] : kDefaultQueueLimits) {

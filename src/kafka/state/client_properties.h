@@ -22,4 +22,8 @@ bool is_secret_property(std::string_view name);
 // The defaults, overridden by the source's properties, and the properties that are fixed.
 ClientProperties build_client_properties(const SourceDefinition& definition);
 
+// Lowers the default of queued.max.messages.kbytes to `max_bytes`. Returns the resulting size of
+// all queues, which is that of `properties` if they set one.
+std::size_t limit_default_queue_bytes(ClientProperties& properties, std::size_t max_bytes);
+
 }  // namespace epochgraph

@@ -4,6 +4,7 @@
 
 #include "base/defect.h"
 #include "model/record.h"
+#include "resources/memory_budget.h"
 #include "rpc/metadata/replay_guard.h"
 #include "sequencer/admission/batch_checks.h"
 #include "sequencer/admission/replay_check.h"
@@ -19,10 +20,6 @@ constexpr Duration kThrottleMemory = 15s;
 constexpr std::uint64_t kMinReportedCostBytes = std::uint64_t{2} << 20;
 // The reserve is this fraction of max_held_bytes, in addition to it.
 constexpr std::uint64_t kReserveDivisor = 4;
-// Held batches take at most this fraction of the memory that is available without them.
-constexpr std::uint64_t kUsableMemoryDivisor = 4;
-// The reserves of the process cover a smaller batch.
-constexpr std::uint64_t kMinCheckedBytes = std::uint64_t{256} << 10;
 // The received message, the held batch and the log entry.
 constexpr std::uint64_t kCopiesPerBatch = 3;
 
@@ -71,6 +68,7 @@ void BatchQueue::add_batch(const GatewayRoute& route, SubmitBatch batch, Monoton
   const std::uint64_t byte_count = get_held_size(batch);
   const bool uses_reserve = held_bytes_ >= get_max_held_bytes();
   (uses_reserve ? reserve_bytes_ : held_bytes_) += byte_count;
+  reservation_.set_held_bytes(get_held_bytes());
   deadlines_.emplace(deadline, batch.stream, key);
   unchecked_streams_.insert(batch.stream);
   streams_[batch.stream].batches[key] = {
@@ -88,24 +86,21 @@ void BatchQueue::add_batch(const GatewayRoute& route, SubmitBatch batch, Monoton
   streams_[batch.stream].batches[key].batch.arrival_time = now;
 }
 
-void BatchQueue::set_available_memory(std::uint64_t byte_count) {
-  // The held bytes since an unchanged measurement are not part of it.
-  if (std::exchange(available_bytes_, byte_count) != byte_count)
-    usable_bytes_ = byte_count + get_held_bytes();
-}
-
 std::uint64_t BatchQueue::get_max_held_bytes() const {
   return std::min(static_cast<std::uint64_t>(settings_.max_held_bytes),
-                  std::max(usable_bytes_ / kUsableMemoryDivisor, kMinCheckedBytes));
+                  std::max(reservation_.get_queue_limit(), kMinReservedRequestBytes));
 }
 
 Status BatchQueue::check_batch_memory(std::uint64_t byte_count, MonotonicTime now) {
-  const std::uint64_t available_bytes = usable_bytes_ - std::min(usable_bytes_, get_held_bytes());
-  if (byte_count < kMinCheckedBytes || kCopiesPerBatch * byte_count <= available_bytes) return {};
-  Error error = make_error(ErrorCode::kThrottled,
-                           "a batch of {} bytes needs {} times its size, but the leader has {} "
-                           "bytes of memory available; send fewer events per request",
-                           byte_count, kCopiesPerBatch, available_bytes);
+  if (byte_count < kMinReservedRequestBytes) return {};
+  const Status status =
+      reservation_.reserve_bytes(MemoryPriority::kRequest, kCopiesPerBatch * byte_count);
+  // The caller copies the batch at once, and the throttle admits its log entry.
+  reservation_.release_promised_bytes();
+  if (status) return {};
+  Error error =
+      make_error(ErrorCode::kThrottled, "the sequencer leader is {}; send fewer events per request",
+                 status.get_error().message);
   error.fields.push_back({"charged_bytes", static_cast<std::int64_t>(byte_count)});
   last_throttle_time_ = now;
   last_refusal_reason_ = error.message;
@@ -445,6 +440,7 @@ AdmittedBatch BatchQueue::remove_batch(StreamMap::iterator stream, const BatchKe
   GRAPH_CHECK(had_deadline, "a batch of stream '{}' has no deadline", stream->first);
   stream->second.batches.erase(found);
   (held.uses_reserve ? reserve_bytes_ : held_bytes_) -= held.byte_count;
+  reservation_.set_held_bytes(get_held_bytes());
   GRAPH_CHECK(deadlines_.empty() == (held_bytes_ == 0 && reserve_bytes_ == 0),
               "{} batches are held, with {} bytes and {} of the reserve", deadlines_.size(),
               held_bytes_, reserve_bytes_);

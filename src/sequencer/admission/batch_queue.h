@@ -19,6 +19,7 @@
 #include <tuple>
 #include <vector>
 
+#include "resources/memory_reservation.h"
 #include "rpc/relay_messages.h"
 #include "sequencer/admission/batch_cost.h"
 #include "sequencer/admission/pending_metadata.h"
@@ -65,8 +66,11 @@ struct BlockedBatch {
 class BatchQueue {
  public:
   BatchQueue(const ReplicatedState& state, const SequencerSettings& settings,
-             const PendingMetadata& metadata)
-      : state_(state), settings_(settings), metadata_(metadata) {}
+             const PendingMetadata& metadata, MemoryReservation reservation = {})
+      : state_(state),
+        settings_(settings),
+        metadata_(metadata),
+        reservation_(std::move(reservation)) {}
 
   // An error in `catalog_status` refuses a valid batch, unless it is already held or admitted.
   void add_batch(const GatewayRoute& route, SubmitBatch batch, MonotonicTime now,
@@ -88,8 +92,6 @@ class BatchQueue {
   void expire_batches(std::string_view limit_reason,
                       absl::FunctionRef<std::string(const BlockedBatch&)> describe_block,
                       MonotonicTime now);
-  // The memory that this process had available at its last measurement. It lowers max_held_bytes.
-  void set_available_memory(std::uint64_t byte_count);
   // Call for each schema change before its commit. `catalog` has the epoch of the change.
   void set_pending_catalog(Catalog catalog) { pending_catalog_ = std::move(catalog); }
   // Why batches wait now, for the refusals of a full queue. May be empty.
@@ -158,6 +160,7 @@ class BatchQueue {
   const ReplicatedState& state_;
   const SequencerSettings& settings_;
   const PendingMetadata& metadata_;
+  MemoryReservation reservation_;  // Of the held batches. Its queue limit lowers max_held_bytes.
   std::optional<Catalog> pending_catalog_;
   BatchCostEstimator cost_estimator_;
   StreamMap streams_;
@@ -170,8 +173,6 @@ class BatchQueue {
   std::uint64_t reserve_bytes_ = 0;
   std::size_t new_stream_count_ = 0;
   std::uint64_t reserved_hash_count_ = 0;  // Of all streams.
-  std::uint64_t available_bytes_ = kUnlimitedLogBytes;
-  std::uint64_t usable_bytes_ = kUnlimitedLogBytes;  // Also counts the batches held at that time.
   std::optional<MonotonicTime> last_throttle_time_;
   std::string last_refusal_reason_;  // At last_throttle_time_.
   std::string throttle_reason_;

@@ -15,8 +15,10 @@ struct MemberHeadroom {
 // An entry is in the log's cache and in the output buffers.
 constexpr std::uint64_t kMemoryAmplification = 2;
 // An applied byte takes up to 2 bytes of hashes, and several more in the caches and in freed pages.
-constexpr std::uint64_t kCreditDivisor = 32;
-constexpr std::uint64_t kMinCreditBytes = std::uint64_t{256} << 10;
+constexpr std::uint64_t kMemoryBytesPerAppliedByte = 4;
+// Of the memory limit. The throttle would wait for memory that larger caches do not release.
+constexpr std::uint64_t kCacheMemoryDivisor = 16;
+constexpr std::uint64_t kShortMemoryCacheDivisor = 4;
 // Writing or loading a snapshot holds several copies of one stream's state, of up to 4.5 MB each.
 constexpr std::uint64_t kMaxSnapshotBufferBytes = std::uint64_t{32} << 20;
 
@@ -28,6 +30,13 @@ void subtract_snapshot_buffers(std::uint64_t stream_bytes, Headroom& memory) {
 }
 
 }  // namespace
+
+std::uint64_t compute_cache_bytes(const SequencerSettings& settings, const MemoryBudget& memory,
+                                  bool is_memory_short) {
+  return std::min<std::uint64_t>(settings.cache_bytes,
+                                 memory.get_limit_bytes() / kCacheMemoryDivisor) /
+         (is_memory_short ? kShortMemoryCacheDivisor : 1);
+}
 
 HeadroomExchange::HeadroomExchange(const ServerContext& context, const EpochHistory& history,
                                    ProgressTable& progress)
@@ -48,18 +57,13 @@ HeadroomExchange::HeadroomExchange(const ServerContext& context, const EpochHist
 }
 
 void HeadroomExchange::record_applied_bytes(std::uint64_t byte_count) {
-  if (byte_count < credit_bytes_) {
-    credit_bytes_ -= byte_count;
-    return;
-  }
-  // The measurement also releases the heap's free pages.
-  const ResourceSample sample{context_.memory.read_usage()};
-  record_memory(compute_headroom(sample, {kMemoryAmplification, kMemoryAmplification}, 0).memory);
+  // A measurement also releases the heap's free pages.
+  context_.memory.charge_bytes(MemoryPriority::kClosingEpoch,
+                               kMemoryBytesPerAppliedByte * byte_count);
 }
 
-void HeadroomExchange::record_memory(const Headroom& memory) {
-  is_memory_short_ = memory.available_bytes < memory.reserve_bytes / 4 * 3;
-  credit_bytes_ = std::max(memory.available_bytes / kCreditDivisor, kMinCreditBytes);
+bool HeadroomExchange::is_memory_short() const {
+  return context_.memory.get_spare_bytes(MemoryPriority::kLogCache) == 0;
 }
 
 void HeadroomExchange::publish_sample(const ResourceSample& sample, Epoch epoch) {
@@ -72,7 +76,7 @@ void HeadroomExchange::publish_sample(const ResourceSample& sample, Epoch epoch)
   subtract_snapshot_buffers(history_.get_state().stream_bytes, headroom.report.resources.memory);
   progress_.record_member_headroom(context_.server_id, headroom.report, context_.loop.get_time());
   progress_.set_local_disk(sample.disk);
-  record_memory(headroom.report.resources.memory);
+  stream_states_.set_held_bytes(history_.get_state().stream_bytes);
   for (const ServerId member : topology.get_sequencers()) {
     if (member != context_.server_id) context_.messenger.send_message(member, headroom);
   }

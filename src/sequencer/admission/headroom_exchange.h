@@ -6,11 +6,13 @@
 #include "resources/resource_sampler.h"
 #include "rpc/server_context.h"
 #include "sequencer/feed/progress_table.h"
+#include "sequencer/settings.h"
 
 namespace epochgraph {
 
-// Divides cache_bytes while is_memory_short.
-inline constexpr std::int64_t kShortMemoryCacheDivisor = 4;
+// The size of the log's cache, and of the slices' cache.
+std::uint64_t compute_cache_bytes(const SequencerSettings& settings, const MemoryBudget& memory,
+                                  bool is_memory_short);
 
 class HeadroomExchange {
  public:
@@ -19,21 +21,21 @@ class HeadroomExchange {
 
   // True while a quarter of the memory reserve is in use. The throttle prevents that only for a
   // majority, and a replica in the same process can take more.
-  bool is_memory_short() const { return is_memory_short_; }
+  bool is_memory_short() const;
   // Measures the memory once the applied entries may have taken a part of it. A replay adds the
   // hashes of many seconds between two periodic samples.
   void record_applied_bytes(std::uint64_t byte_count);
+  void record_cached_bytes(std::uint64_t byte_count) { caches_.set_held_bytes(byte_count); }
 
  private:
-  void record_memory(const Headroom& memory);
   void publish_sample(const ResourceSample& sample, Epoch epoch);
 
   const ServerContext& context_;
   const EpochHistory& history_;
   ProgressTable& progress_;
   ResourceSampler sampler_;
-  bool is_memory_short_ = false;
-  std::uint64_t credit_bytes_ = 0;  // Of the log, until the next measurement.
+  MemoryReservation caches_{context_.memory, MemoryConsumer::kSequencerCaches};
+  MemoryReservation stream_states_{context_.memory, MemoryConsumer::kStreamStates};
 };
 
 }  // namespace epochgraph

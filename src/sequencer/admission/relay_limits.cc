@@ -1,17 +1,16 @@
 #include "sequencer/admission/relay_limits.h"
 
+#include "resources/memory_budget.h"
+
 namespace epochgraph {
 namespace {
 
-// The reserves of the process cover a smaller batch.
-constexpr std::size_t kMinCheckedBytes = std::size_t{256} << 10;
 // The received message and the queued one.
 constexpr std::uint64_t kCopiesPerBatch = 2;
 
 }  // namespace
 
-Status check_relay_capacity(const ServerContext& context, const ProgressTable& progress,
-                            ServerId leader, std::size_t byte_count) {
+Status check_relay_capacity(const ServerContext& context, ServerId leader, std::size_t byte_count) {
   const std::size_t queued_bytes = context.messenger.get_network().get_queued_bytes(leader);
   if (queued_bytes >= kMaxRelayQueueBytes) {
     return make_error(ErrorCode::kThrottled,
@@ -19,15 +18,14 @@ Status check_relay_capacity(const ServerContext& context, const ProgressTable& p
                       "which {} bytes already wait",
                       queued_bytes);
   }
-  const RecordedHeadroom* headroom = progress.find_member_headroom(context.server_id);
-  if (byte_count < kMinCheckedBytes || headroom == nullptr) return {};
-  const Headroom& memory = headroom->resources.memory;
-  if (memory.limit_bytes == 0 || kCopiesPerBatch * byte_count <= memory.available_bytes) return {};
-  Error error = make_error(ErrorCode::kThrottled,
-                           "a batch of {} bytes needs {} times its size, but the follower that "
-                           "relays it has {} bytes of memory available; send fewer events per "
-                           "request",
-                           byte_count, kCopiesPerBatch, memory.available_bytes);
+  if (byte_count < kMinReservedRequestBytes) return {};
+  const Result<MemoryReservation> reservation = context.memory.reserve_bytes(
+      MemoryPriority::kRequest, MemoryConsumer::kRelayedBatches, kCopiesPerBatch * byte_count);
+  if (reservation) return {};
+  Error error = make_error(
+      ErrorCode::kThrottled,
+      "a batch has {} bytes, but the follower that relays it is {}; send fewer events per request",
+      byte_count, reservation.get_error().message);
   error.fields.push_back({"charged_bytes", static_cast<std::int64_t>(byte_count)});
   return error;
 }

@@ -2,7 +2,6 @@
 #pragma once
 
 #include "rpc/server_context.h"
-#include "sequencer/feed/progress_table.h"
 
 namespace epochgraph {
 
@@ -10,7 +9,6 @@ namespace epochgraph {
 inline constexpr std::size_t kMaxRelayQueueBytes = std::size_t{8} << 20;
 
 // Fails with kThrottled unless this member can queue `byte_count` more bytes for `leader`.
-Status check_relay_capacity(const ServerContext& context, const ProgressTable& progress,
-                            ServerId leader, std::size_t byte_count);
+Status check_relay_capacity(const ServerContext& context, ServerId leader, std::size_t byte_count);
 
 }  // namespace epochgraph

@@ -35,6 +35,7 @@ class SliceCache {
   // Returns null while the epoch at `index` is being read or sliced.
   std::shared_ptr<const Slices> find_slices(raft::LogIndex index);
   void evict_slices(std::uint64_t max_bytes);
+  std::uint64_t get_byte_count() const { return byte_count_; }
 
  private:
   void start_slicing(raft::LogIndex index);

@@ -55,9 +55,6 @@ void Leader::handle_batch(const GatewayRoute& route, SubmitBatch batch) {
   if (status && tail_.metadata.find_value(kUnconfirmedTimeKey))
     status = tail_.clock.check_edge_lifetimes(schema);
   if (!status) return send_reply(make_refusal({route, batch.request_id}, status.get_error()));
-  const RecordedHeadroom* headroom = progress.find_member_headroom(context.server_id);
-  if (headroom != nullptr && headroom->resources.memory.limit_bytes > 0)
-    batches_.set_available_memory(headroom->resources.memory.available_bytes);
   has_received_large_batch_ = has_received_large_batch_ || batch.records.size() >= kLargeBatchBytes;
   const Status catalog_status =
       is_ready() ? memory_checker_.check_split_deletes(batch.records, get_growth_bytes() == 0)

@@ -5,6 +5,7 @@
 
 #include <algorithm>
 
+#include "resources/memory_budget.h"
 #include "wal/chunk_file.h"
 
 namespace epochgraph {
@@ -12,8 +13,6 @@ namespace {
 
 constexpr FileFormat kHistoryFormat{"EGSEQEPH", 1};
 constexpr std::string_view kFilePrefix = "history-";
-// The restored records take at most this share of the available memory.
-constexpr std::uint64_t kAvailableMemoryDivisor = 4;
 // A file is decoded before its records are charged, and that takes up to about 10 times its size.
 // So it may have at most this share of the records' budget.
 constexpr std::uint64_t kFileSizeDivisor = 4;
@@ -47,9 +46,9 @@ void HistoryFiles::load_files() {
       epochs.insert(epoch);
   }
   if (epochs.empty()) return;
-  std::uint64_t remaining_bytes = UINT64_MAX;
-  for (const MemoryLimit& limit : context_.memory.read_usage().limits)
-    remaining_bytes = std::min(remaining_bytes, limit.available_bytes / kAvailableMemoryDivisor);
+  context_.memory.measure_usage();
+  std::uint64_t remaining_bytes =
+      compute_history_limit(context_.memory.get_spare_bytes(MemoryPriority::kRequest));
   const std::uint64_t max_file_bytes = remaining_bytes / kFileSizeDivisor;
   while (epochs.contains(history_.get_first_retained_epoch())) {
     const Epoch epoch = history_.get_first_retained_epoch();

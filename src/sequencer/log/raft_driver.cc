@@ -4,6 +4,8 @@
 
 #include <optional>
 
+#include "resources/memory_budget.h"
+
 namespace epochgraph {
 namespace {
 
@@ -172,17 +174,20 @@ void RaftDriver::send_append_requests(bool may_send_large_request) {
   });
 }
 
-void RaftDriver::maintain_cache(std::int64_t cache_bytes) {
+void RaftDriver::maintain_cache(std::uint64_t cache_bytes, std::uint64_t unapplied_bytes) {
   raft::Log& log = member_.get_log();
-  log.evict_payloads(cache_bytes, member_.get_durable_index());
   const raft::LogIndex first_index = log.take_cache_miss();
+  // A replay would fill the larger cache with entries that are already applied.
+  const bool is_replaying = first_index != 0;
+  log.evict_payloads(is_replaying ? cache_bytes : std::max(cache_bytes, unapplied_bytes),
+                     member_.get_durable_index());
   if (is_reading_) return;
   if (const std::optional<std::uint64_t> offset =
           member_.is_leader() ? member_.get_replicator().get_needed_snapshot_offset()
                               : std::nullopt) {
     read_snapshot_part(*offset);
   } else if (first_index != 0) {
-    const std::size_t max_bytes = std::min(kMaxReadBytes, cache_bytes / 4);
+    const std::size_t max_bytes = std::min<std::uint64_t>(kMaxReadBytes, cache_bytes / 4);
     run_disk_task(
         WorkerQueue::kBulk, is_reading_,
         [this, first_index, max_bytes] { return store_->read_entries(first_index, max_bytes); },
@@ -211,7 +216,7 @@ void RaftDriver::decode_snapshot(
       WorkerQueue::kBulk, is_decoding_,
       [this, index] {
         // Frees the pages of the received parts, which this thread's arena cannot reuse.
-        context_.memory.read_usage();
+        context_.memory.measure_usage();
         return store_->decode_snapshot(index);
       },
       [index, on_decoded = std::move(on_decoded)](Result<ReplicatedState>& state) mutable {

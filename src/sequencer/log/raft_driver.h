@@ -32,7 +32,8 @@ class RaftDriver {
   // Sends the member's messages and starts its write.
   void flush_output();
   // Starts a read for the log's cache miss, and shrinks the cache. Call it after the log's readers.
-  void maintain_cache(std::int64_t cache_bytes);
+  // The cache may grow to `unapplied_bytes` while it has no miss.
+  void maintain_cache(std::uint64_t cache_bytes, std::uint64_t unapplied_bytes);
 
   bool is_decoding_snapshot() const { return is_decoding_; }
   // Decodes the snapshot at the log's base, which is durable, on a worker.

@@ -120,9 +120,8 @@ bool DiskRecovery::has_memory_for_all_checkpoints() const {
       required_bytes += estimate_load_bytes(*size);
     }
   }
-  return std::ranges::all_of(context_.memory.read_usage().limits, [&](const MemoryLimit& limit) {
-    return required_bytes <= limit.available_bytes;
-  });
+  context_.memory.measure_usage();
+  return required_bytes <= context_.memory.get_spare_bytes(MemoryPriority::kRequest);
 }
 
 void DiskRecovery::load_checkpoints() {
