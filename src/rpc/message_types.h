@@ -83,6 +83,7 @@
   X(kRelayedFreshnessProbe, 89)                                                         \
   X(kRelayedFreshnessReply, 90)                                                         \
   X(kSubmissionMark, 95)                                                                \
+  X(kGatewayHeadroom, 97)                                                               \
   /* 100 to 119: gateway and storage node. */                                           \
   X(kReadRequest, 100)                                                                  \
   X(kReadReply, 101)                                                                    \

@@ -14,6 +14,7 @@
 #include "rpc/version_messages.h"
 #include "server/heap_tuning.h"
 #include "server/log_id_file.h"
+#include "server/minimum_memory.h"
 #include "server/process_metrics.h"
 
 namespace epochgraph {
@@ -82,6 +83,8 @@ NodeProcess::NodeProcess(const ClusterConfig& config, const NodeConfig& node,
   serve_uptime_requests(endpoint_.context);
   memory_.measure_usage();
   try {
+    get_or_throw(check_minimum_memory(node.server, settings_, thread_counts_.worker_count,
+                                      memory_.get_limit_bytes()));
     start_roles(node, config_path);
     if (thread_counts_.worker_count > 0) create_workers(config);
     listen_with_retries(
@@ -142,6 +145,7 @@ void NodeProcess::start_roles(const NodeConfig& node, const std::string& config_
   if (node.server.is_storage) get_or_throw(storage_.emplace(context, settings_.storage).start());
   if (!node.server.is_gateway) return;
   get_or_throw(gateway_.emplace(context, settings_.gateway).start());
+  headroom_reporter_.emplace(context, *gateway_);
   http_api_.emplace(*gateway_, credentials_.get_access_control());
   sources_.emplace(SourceContext{
       context.server_id, loop_, get_thread_runtime(), LibrdkafkaClient::create_client, *gateway_,

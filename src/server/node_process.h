@@ -7,6 +7,7 @@
 #include <string>
 
 #include "config/cluster_config.h"
+#include "gateway/status/headroom_reporter.h"
 #include "io/linux_memory_monitor.h"
 #include "io/posix_file_system.h"
 #include "kafka/kafka_sources.h"
@@ -60,6 +61,7 @@ class NodeProcess {
   std::optional<Sequencer> sequencer_;
   std::optional<StorageServer> storage_;
   std::optional<Gateway> gateway_;
+  std::optional<HeadroomReporter> headroom_reporter_;
   std::optional<KafkaSources> sources_;
   std::optional<HttpApi> http_api_;
   std::optional<ClientServers> client_servers_;  // Only without workers.

@@ -6,6 +6,7 @@
 #include "graph/adjacency/address_width.h"
 #include "io/thread_scheduling.h"
 #include "tests/simulation/backup/restore_workload.h"
+#include "resources/memory_budget.h"
 #include "tests/simulation/bulk_loader.h"
 #include "tests/simulation/fault_injector.h"
 #include "tests/simulation/hub_workload.h"
@@ -134,6 +135,7 @@ class Scenario {
       stop_faults();
       schema_changes_.stop_changes();
       check_recovery();
+      check_reservations();
     } else {
       report_no_progress("the schema or the begin of the bulk load was not acknowledged");
     }
@@ -266,6 +268,27 @@ class Scenario {
       run_until([] { return false; }, 100ms);  // Queues drain.
     if (const std::optional<std::string> failure = workload_.verify_final_state()) {
       report_no_progress("after the faults, a fresh read failed at " + *failure);
+    }
+  }
+
+  // The budget's destructor checks the other consumers, whenever a process ends.
+  void check_reservations() {
+    const std::vector<ServerDescriptor> servers = cluster_.get_topology().servers;
+    for (const ServerDescriptor& descriptor : servers) {
+      SimulatedServer& server = simulator_.get_server(descriptor.id);
+      std::string leak;
+      const auto is_released = [&] {
+        if (!server.has_process()) return true;
+        for (const ConsumerUsage& usage : server.get_context().memory.list_consumers()) {
+          if (!usage.is_transient || usage.byte_count == 0) continue;
+          leak = fmt::format("{} of {} still has {} bytes", usage.name, descriptor.name,
+                             usage.byte_count);
+          return false;
+        }
+        return true;
+      };
+      if (!run_until(is_released, kRecoveryTimeout))
+        return history_.report_violation(ViolationKind::kLeakedReservation, leak);
     }
   }
 

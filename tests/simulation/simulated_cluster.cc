@@ -2,6 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
+#include "gateway/status/headroom_reporter.h"
 #include "rpc/status_messages.h"
 #include "rpc/uptime_messages.h"
 #include "rpc/version_messages.h"
@@ -153,6 +154,7 @@ void SimulatedCluster::restart_server(ServerId id) {
     status = (sequencers_[id] = &server.add_role<Sequencer>(settings_.sequencer))->start();
   } else if (descriptor.is_gateway) {
     status = (gateways_[id] = &server.add_role<Gateway>(settings_.gateway))->start();
+    server.add_role<HeadroomReporter>(*gateways_[id]);
   } else {
     status = (storage_servers_[id] = &server.add_role<StorageServer>(settings_.storage))->start();
   }

@@ -20,6 +20,7 @@ enum class ViolationKind : std::uint8_t {
   kUnexpectedError,
   kUnexpectedStop,
   kLongTask,
+  kLeakedReservation,
   kNoProgress,
 };
 

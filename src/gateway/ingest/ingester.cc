@@ -113,7 +113,7 @@ void Ingester::ingest_events(IngestRequest request, StreamCallback callback) {
     reserved_bytes_ += job->reserved_bytes;
   }
   body_bytes_ += job->request.body.size();
-  update_reservation();
+  reservation_.set_held_bytes(body_bytes_);
   parse_body(job);
 }
 
@@ -222,12 +222,10 @@ void Ingester::handle_parsed_body(const JobPtr& job) {
       std::move(batch.records), job->deadline,
       [this, job, is_early_job](Result<Acceptance> acceptance) {
         early_job_count_ -= is_early_job ? 1 : 0;
-        update_reservation();
         release_unblocking_slot(*job);
         if (!acceptance) return finish_job(*job, acceptance.get_error());
         handle_acceptance(job, *std::move(acceptance));
       });
-  update_reservation();
 }
 
 // Another gateway may have acknowledged a schema that this one has not received yet.
@@ -260,7 +258,7 @@ void Ingester::release_body(Job& job) {
   GRAPH_CHECK(job.request.body.size() <= body_bytes_, "a body has {} of the {} counted bytes",
               job.request.body.size(), body_bytes_);
   body_bytes_ -= job.request.body.size();
-  update_reservation();
+  reservation_.set_held_bytes(body_bytes_);
   std::string().swap(job.request.body);
   job.parse_reservation.release_promised_bytes();
 }
@@ -285,13 +283,13 @@ void Ingester::handle_acceptance(const JobPtr& job, Acceptance acceptance) {
       follower_.get_timeline().find_epoch_with_position(stream, job->last_seq);
   const Epoch epoch = known_epoch.value_or(acceptance.epoch);
   body_bytes_ += acceptance.new_records.size();
-  update_reservation();
+  reservation_.set_held_bytes(body_bytes_);
   waiters_.wait_until_saved(
       epoch, job->deadline,
       [this, job, acceptance = std::move(acceptance)](const Status& status) mutable {
         if (status) return acknowledge_job(job, std::move(acceptance));
         body_bytes_ -= acceptance.new_records.size();
-        update_reservation();
+        reservation_.set_held_bytes(body_bytes_);
         finish_job(*job, status.get_error());
       });
 }
@@ -300,7 +298,7 @@ void Ingester::acknowledge_job(const JobPtr& job, Acceptance acceptance) {
   auto send_reply = [this, job, byte_count = acceptance.new_records.size()](
                         std::optional<std::uint64_t> suppressed_count) {
     body_bytes_ -= byte_count;
-    update_reservation();
+    reservation_.set_held_bytes(body_bytes_);
     StreamProgress progress = get_stream_progress(job->request.stream);
     progress.suppressed_count = suppressed_count;
     finish_job(*job, progress);

@@ -49,7 +49,6 @@ class Ingester {
 
   // max_ingest_bytes, or less while the process is short of memory.
   std::int64_t compute_byte_limit() const;
-  void update_reservation() { reservation_.set_held_bytes(get_pending_bytes()); }
   bool may_unblock_early_requests(const IngestRequest& request) const;
   bool is_early(std::string_view stream, std::uint64_t first_seq) const;
   void refuse_job(const JobPtr& job);
@@ -71,7 +70,7 @@ class Ingester {
   SuppressionCounter suppression_counter_;
   IngestMetrics& metrics_;
   MemoryBudget& memory_;
-  MemoryReservation reservation_{memory_, MemoryConsumer::kIngestRequests};
+  MemoryReservation reservation_{memory_, MemoryConsumer::kIngestRequests};  // Of body_bytes_.
   std::size_t body_bytes_ = 0;  // Also of the records that are kept for `suppression_counter_`.
   // Of requests without upserts that arrived while others filled max_ingest_bytes.
   std::size_t reserved_bytes_ = 0;

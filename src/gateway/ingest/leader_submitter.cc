@@ -70,6 +70,7 @@ void LeaderSubmitter::add_submission(Submission submission) {
                     : make_timeout_error(follower_.get_view(), "the sequencers to accept it"));
       });
   pending_bytes_ += submission.records.size() + kSubmissionOverheadBytes;
+  reservation_.set_held_bytes(pending_bytes_);
   submissions_.emplace(id, std::move(submission));
   queue_submission(id);
 }
@@ -204,6 +205,7 @@ void LeaderSubmitter::finish_submission(std::uint64_t id, Result<Acceptance> res
   Submission& submission = node.mapped();
   queue_times_.erase(id);
   pending_bytes_ -= submission.records.size() + kSubmissionOverheadBytes;
+  reservation_.set_held_bytes(pending_bytes_);
   if (std::holds_alternative<SubmitCommand>(submission.message)) --command_count_;
   GRAPH_CHECK(submissions_.empty() == (pending_bytes_ == 0), "{} submissions have {} bytes",
               submissions_.size(), pending_bytes_);

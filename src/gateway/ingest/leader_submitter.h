@@ -12,6 +12,7 @@
 #include <variant>
 
 #include "gateway/view/cluster_follower.h"
+#include "resources/memory_reservation.h"
 
 namespace epochgraph {
 
@@ -77,6 +78,7 @@ class LeaderSubmitter {
   std::uint64_t leader_generation_ = 0;
   bool is_awaiting_buffer_space_ = false;
   std::size_t pending_bytes_ = 0;
+  MemoryReservation reservation_{context_.memory, MemoryConsumer::kIngestRequests};
   std::uint64_t sent_bytes_ = 0;  // Of records.
   std::size_t command_count_ = 0;
   std::uint64_t resend_count_ = 0;

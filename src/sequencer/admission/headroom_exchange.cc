@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "rpc/gateway_headroom.h"
 #include "rpc/message_types.h"
 
 namespace epochgraph {
@@ -52,6 +53,10 @@ HeadroomExchange::HeadroomExchange(const ServerContext& context, const EpochHist
   context_.messenger.register_handler<MemberHeadroom>(
       [this](ServerId member, const MemberHeadroom& headroom) {
         progress_.record_member_headroom(member, headroom.report, context_.loop.get_time());
+      });
+  context_.messenger.register_handler<GatewayHeadroom>(
+      [this](ServerId gateway, const GatewayHeadroom& headroom) {
+        progress_.record_gateway_headroom(gateway, headroom.memory, context_.loop.get_time());
       });
   sampler_.start_sampling();
 }

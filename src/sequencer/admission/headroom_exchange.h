@@ -1,5 +1,5 @@
 // Measures this member's memory and disk space, and exchanges the result with the other members,
-// so that each ProgressTable has that of the whole group.
+// so that each ProgressTable has that of the whole group. It also receives the gateways' reports.
 // Ownership: the constructor's arguments outlive the object.
 #pragma once
 

@@ -244,6 +244,15 @@ void ProgressTable::record_member_headroom(ServerId member, const HeadroomReport
   member_headrooms_[member] = convert_headroom(report, now);
 }
 
+void ProgressTable::record_gateway_headroom(ServerId gateway, const Headroom& memory,
+                                            MonotonicTime now) {
+  gateway_headrooms_[gateway] = convert_headroom({.resources = {.memory = memory}}, now);
+}
+
+const RecordedHeadroom* ProgressTable::find_gateway_headroom(ServerId gateway) const {
+  return find_headroom(gateway_headrooms_, gateway);
+}
+
 const RecordedHeadroom* ProgressTable::find_storage_headroom(ServerId server) const {
   return find_headroom(storage_headrooms_, server);
 }

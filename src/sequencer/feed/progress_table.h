@@ -80,9 +80,11 @@ class ProgressTable {
                       absl::FunctionRef<void(ServerId, const ReplicaProgress&)> visit) const;
 
   void record_member_headroom(ServerId member, const HeadroomReport& report, MonotonicTime now);
-  // Both return null if the server has never reported it.
+  void record_gateway_headroom(ServerId gateway, const Headroom& memory, MonotonicTime now);
+  // These return null if the server has never reported it.
   const RecordedHeadroom* find_storage_headroom(ServerId server) const;
   const RecordedHeadroom* find_member_headroom(ServerId member) const;
+  const RecordedHeadroom* find_gateway_headroom(ServerId gateway) const;
   // Of this member.
   void set_local_disk(std::optional<DiskSpace> disk) { local_disk_ = disk; }
   const std::optional<DiskSpace>& get_local_disk() const { return local_disk_; }
@@ -112,6 +114,7 @@ class ProgressTable {
   Epoch closed_epoch_;
   absl::flat_hash_map<ServerId, RecordedHeadroom> storage_headrooms_;
   absl::flat_hash_map<ServerId, RecordedHeadroom> member_headrooms_;
+  absl::flat_hash_map<ServerId, RecordedHeadroom> gateway_headrooms_;
   std::optional<DiskSpace> local_disk_;
 };
 

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "model/catalog_memory.h"
+#include "resources/memory_budget.h"
 #include "sequencer/leader/catalog_tuner.h"
 
 namespace epochgraph {
@@ -10,8 +11,6 @@ namespace {
 
 // A process with a gateway and a storage node has one copy for each.
 constexpr std::uint64_t kCopiesPerCatalog = 2;
-// The retained catalogs take at most this fraction of the memory that is available without them.
-constexpr std::uint64_t kCatalogMemoryDivisor = 4;
 // With a smaller catalog, moves and deletes never wait: they may relieve a node without memory.
 constexpr std::uint64_t kMinDeferringCatalogBytes = std::uint64_t{64} << 10;
 // In each replica, for the property's column in RowLayout and its StringDictionary.
@@ -60,7 +59,7 @@ Status CatalogMemoryChecker::check_replica_schema_memory(const Catalog& catalog)
     }
     const Headroom& memory = headroom->resources.memory;
     // Several changes may precede the next report, but only one is the first, as in a restore.
-    std::uint64_t usable_bytes = memory.available_bytes / kCatalogMemoryDivisor;
+    std::uint64_t usable_bytes = compute_history_limit(memory.available_bytes);
     if (previous.labels.empty() && memory.available_bytes > memory.reserve_bytes)
       usable_bytes = std::max(usable_bytes, memory.available_bytes - memory.reserve_bytes);
     if (memory.limit_bytes == 0 || byte_count <= usable_bytes) continue;
@@ -85,15 +84,16 @@ Status CatalogMemoryChecker::check_catalog_memory(const Catalog& catalog,
   const std::uint64_t retained_bytes = retained_count * catalog_bytes;
   for (const ServerDescriptor& server : catalog.topology.servers) {
     for (const RecordedHeadroom* headroom :
-         {progress.find_storage_headroom(server.id), progress.find_member_headroom(server.id)}) {
+         {progress.find_storage_headroom(server.id), progress.find_member_headroom(server.id),
+          progress.find_gateway_headroom(server.id)}) {
       if (headroom == nullptr || !headroom->is_current(context.loop.get_time())) continue;
       const Headroom& memory = headroom->resources.memory;
       // Near or inside the reserve, a quarter of the available memory is still usable.
       const std::uint64_t usable_bytes =
           memory.available_bytes -
           (excludes_reserve ? std::min(memory.available_bytes / 4 * 3, memory.reserve_bytes) : 0);
-      if (memory.limit_bytes == 0 || retained_bytes + catalog_bytes <=
-                                         (usable_bytes + retained_bytes) / kCatalogMemoryDivisor) {
+      if (memory.limit_bytes == 0 ||
+          retained_bytes + catalog_bytes <= compute_history_limit(usable_bytes + retained_bytes)) {
         continue;
       }
       return make_error(ErrorCode::kThrottled,
@@ -121,6 +121,23 @@ Status CatalogMemoryChecker::check_split_deletes(std::string_view records,
   if (is_growth_throttled && check_catalog_memory(*tail_.catalog)) return {};
   return make_error(ErrorCode::kThrottled, "the delete of a split hub copies the schema: {}",
                     status.get_error().message);
+}
+
+Status CatalogMemoryChecker::check_new_stream_memory() const {
+  for (const ServerDescriptor& server : tail_.catalog->topology.servers) {
+    const RecordedHeadroom* headroom = progress.find_gateway_headroom(server.id);
+    // Such a node may wait as a minority, and a delete on a new stream is what relieves it.
+    if (server.is_storage || headroom == nullptr || !headroom->is_current(context.loop.get_time()))
+      continue;
+    const Headroom& memory = headroom->resources.memory;
+    if (memory.total_log_bytes > 0) continue;
+    return make_error(ErrorCode::kThrottled,
+                      "node {} is low on memory: {} of {} MiB are available ({}), which leaves its "
+                      "gateway no room for a new stream",
+                      server.name, memory.available_bytes >> 20, memory.limit_bytes >> 20,
+                      get_resource_name(memory.kind));
+  }
+  return {};
 }
 
 }  // namespace epochgraph

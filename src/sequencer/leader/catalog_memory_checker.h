@@ -22,6 +22,9 @@ class CatalogMemoryChecker : private LeaderDependencies {
   Status check_spare_catalog_memory() const;
   // Fails if `records` would end a split, and the catalog of that change does not fit.
   Status check_split_deletes(std::string_view records, bool is_growth_throttled) const;
+  // kThrottled if a gateway, which keeps the name and position of every stream, has no room for
+  // another. The throttle covers the other roles.
+  Status check_new_stream_memory() const;
 
  private:
   const LogTail& tail_;

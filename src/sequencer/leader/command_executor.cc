@@ -92,6 +92,8 @@ Status CommandExecutor::execute_command(const AdvancePositions& command) {
       return make_error(ErrorCode::kInvalidRequest, "the saved state of stream {} is malformed",
                         quote_text(stream));
     }
+    if (position > 0 && batches_.get_position(stream) == 0)
+      RETURN_IF_ERROR(memory_checker_.check_new_stream_memory());
     if (decoded && position > batches_.get_position(stream))
       hash_count += count_required_hashes(0, decoded->get_window_size());
   }

@@ -35,7 +35,8 @@ Leader::Leader(const LeaderDependencies& dependencies)
       term_(raft.get_term()),
       first_index_(raft.get_replicator().get_first_index()),
       tail_(history.get_state()),
-      batches_(history.get_state(), settings, tail_.metadata),
+      batches_(history.get_state(), settings, tail_.metadata,
+               {context.memory, MemoryConsumer::kLeaderBatches}),
       throttle_(settings),
       pacer_(settings),
       catch_up_pacer_(settings, history),
@@ -56,9 +57,11 @@ void Leader::handle_batch(const GatewayRoute& route, SubmitBatch batch) {
     status = tail_.clock.check_edge_lifetimes(schema);
   if (!status) return send_reply(make_refusal({route, batch.request_id}, status.get_error()));
   has_received_large_batch_ = has_received_large_batch_ || batch.records.size() >= kLargeBatchBytes;
-  const Status catalog_status =
+  Status catalog_status =
       is_ready() ? memory_checker_.check_split_deletes(batch.records, get_growth_bytes() == 0)
                  : Status();
+  if (catalog_status && is_ready() && batches_.get_position(batch.stream) == 0)
+    catalog_status = memory_checker_.check_new_stream_memory();
   batches_.add_batch(route, std::move(batch), context.loop.get_time(), catalog_status);
 }
 
