@@ -33,12 +33,16 @@ def compute_limit_bytes(pid: int, growth_bytes: int) -> int:
 
 
 def restart_with_limit(cluster: Cluster, node_id: str, limit_bytes: int) -> None:
+    restart_with_prefix(cluster, node_id, ["prlimit", f"--data={limit_bytes}:"])
+
+
+def restart_with_prefix(cluster: Cluster, node_id: str, command_prefix: list[str]) -> None:
     pid = cluster.get_node(node_id)["pid"]
     if pid and is_process_running(pid):
         cluster.signal_nodes([node_id], signal.SIGKILL)
     command = [BINARY, "cluster", "start", "--dir", cluster.directory, "--node", node_id]
     result = subprocess.run(
-        ["prlimit", f"--data={limit_bytes}:", *command], capture_output=True, text=True, timeout=120
+        [*command_prefix, *command], capture_output=True, text=True, timeout=120
     )
     assert_no_crash_report(result.stderr)
     assert result.returncode == 0, result.stderr

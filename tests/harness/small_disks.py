@@ -33,13 +33,30 @@ def enter_mount_namespace() -> Iterator[None]:
             os.chdir(working_directory)
 
 
-def move_to_new_disk(disk: Path, size_mib: int, data_directories: list[Path]) -> None:
+def mount_disk_image(disk: Path, size_mib: int) -> None:
+    """The loop device and the image's space are released with the mount namespace."""
+    image_path = disk.with_suffix(".img")
+    try:
+        subprocess.run(["mkfs.ext4", "-q", "-m", "0", image_path, f"{size_mib}m"], check=True)
+        run_mount("-o", "loop", image_path, disk)
+    except (OSError, subprocess.CalledProcessError) as error:
+        pytest.skip(f"cannot mount a disk image: {error}")
+    finally:
+        image_path.unlink(missing_ok=True)
+
+
+def move_to_new_disk(
+    disk: Path, size_mib: int, data_directories: list[Path], is_in_memory: bool = True
+) -> None:
     """Moves the `data_directories` of stopped nodes to a new file system at `disk`.
 
-    Requires enter_mount_namespace.
+    Requires enter_mount_namespace. Files in memory count towards the cgroup of their writer.
     """
     disk.mkdir()
-    run_mount("-t", "tmpfs", "-o", f"size={size_mib}m", "tmpfs", disk)
+    if is_in_memory:
+        run_mount("-t", "tmpfs", "-o", f"size={size_mib}m", "tmpfs", disk)
+    else:
+        mount_disk_image(disk, size_mib)
     for directory in data_directories:
         shutil.move(directory, disk)
         directory.mkdir()

@@ -98,11 +98,11 @@ class CheckpointLoad : public std::enable_shared_from_this<CheckpointLoad> {
         [self = shared_from_this(), step]() -> Result<std::unique_ptr<Partition>> {
           for (std::vector<std::string>& batches = step->batches; !batches.empty();
                batches.erase(batches.begin())) {
-            // Several threads load batches at once.
+            const std::uint64_t byte_count = kGraphBytesPerFileByte * batches.front().size();
+            // Several threads load batches at once. A small one may run without a reservation.
             const Result<MemoryReservation> reservation = self->context_.memory.reserve_bytes(
-                MemoryPriority::kClosingEpoch, MemoryConsumer::kReplicaLoads,
-                kGraphBytesPerFileByte * batches.front().size());
-            if (!reservation) {
+                MemoryPriority::kClosingEpoch, MemoryConsumer::kReplicaLoads, byte_count);
+            if (!reservation && !self->context_.memory_guard.try_charge_bytes(byte_count)) {
               self->loader_.discard_indexes();
               return std::unique_ptr<Partition>();
             }

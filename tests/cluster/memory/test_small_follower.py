@@ -1,7 +1,5 @@
-"""A follower with much less memory than a majority ends instead of lagging."""
+"""A follower with much less memory than a majority lags instead of ending."""
 
-import contextlib
-import signal
 import time
 
 import pytest
@@ -16,11 +14,6 @@ from harness.memory_limits import (
 )
 
 
-class BugIsPresent(Exception):
-    """Separates the expected failure from a failure of the test's setup."""
-
-
-@pytest.mark.xfail(strict=False, raises=BugIsPresent, reason="CRASH-70")
 @pytest.mark.parametrize(
     "is_limited_at_start, available_mib, event_count", [(False, 24, 5), (True, 64, 140)]
 )
@@ -48,13 +41,4 @@ def test_follower_with_little_memory_survives_upserts(
         if not is_process_running(pid) or time.monotonic() > deadline:
             break
         client.post_events(f"s{index}", events, 1, timeout_ms=3000)
-    has_ended = not is_process_running(pid)
-    # A crash report, also one after this check, would fail the teardown.
-    if not has_ended:
-        with contextlib.suppress(ProcessLookupError):
-            cluster.signal_nodes([follower_id], signal.SIGKILL)
-    log_path = cluster.directory / "logs" / f"{follower_id}.log"
-    log_text = log_path.read_text()
-    log_path.unlink()
-    if has_ended:
-        raise BugIsPresent(log_text[-500:])
+    assert is_process_running(pid)
