@@ -43,6 +43,7 @@ class GatewayApis::GatewayRole {
                   .runtime = runtime_,
                   .create_client = make_client_factory(topic, context.server_id),
                   .gateway = gateway,
+                  .memory = context.memory,
                   .settings = settings_,
                   .descriptors_per_consumer = 0}),
         api_(gateway, access_control_) {

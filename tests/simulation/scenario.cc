@@ -5,8 +5,8 @@
 
 #include "graph/adjacency/address_width.h"
 #include "io/thread_scheduling.h"
-#include "tests/simulation/backup/restore_workload.h"
 #include "resources/memory_budget.h"
+#include "tests/simulation/backup/restore_workload.h"
 #include "tests/simulation/bulk_loader.h"
 #include "tests/simulation/fault_injector.h"
 #include "tests/simulation/hub_workload.h"
