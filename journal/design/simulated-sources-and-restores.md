@@ -54,7 +54,7 @@ Then 1,000 seeds took 0.50 s each, against 0.48 s before. These times are from a
 ## Bugs
 
 [LOSS-85](../bugs/LOSS-85-version-of-a-restarted-gateway.md), [WRONG-81](../bugs/WRONG-81-schema-of-a-replaced-restore.md) and
-[PROMISE-130](../bugs/PROMISE-130-stale-after-a-truncation.md).
+[PROMISE-130](../bugs/PROMISE-130-stale-after-a-truncation.md). With the fixes, seeds 2,000 to 3,299 pass with `--source-and-restore` at commit 2ede406b: 6.5 times the restores of one CI run.
 
 One failing seed passed when it was replayed. I first blamed a real clock in `choose_first_epoch`, which was there, but was not the cause.
 The number of tasks that load a checkpoint follows the CPU affinity, so every seed had depended on its machine. The seed now sets that count.
