@@ -76,6 +76,7 @@ figures are those of the commits that they describe; [docs/](../docs) has the cu
 | [Loading a checkpoint on several threads](design/parallel-checkpoint-load.md) | Restart time of a large replica |
 | [Java's regular expressions on RE2](design/regular-expressions.md) | Translating the syntax of `=~` |
 | [Throttling on memory, disk space and slow partitions](design/resource-limits.md) | Stopping growth while deletes and reads go on |
+| [One memory budget per process](design/memory-budget.md) | Measured memory, less what was promised |
 | [An incomplete restore serves nothing](design/restore-state.md) | Readiness and epochs during a restore |
 | [Shared readers](design/shared-readers.md) | Reading one replica from several threads |
 | [Large values in many rows](design/shared-values.md) | Bounding the copies that a query makes |
@@ -390,7 +391,7 @@ One entry for each bug of 0.2.0, and for each that a fix caused: who found it, i
 - [CRASH-67: stream positions filled a replica's disk for good](bugs/CRASH-67-uncharged-position-slices.md)
 - [CRASH-68: a mapping's comparisons cost no steps, so one message blocked its source](bugs/CRASH-68-comparisons-without-steps.md)
 - [CRASH-69: catalogs in history files were outside the memory bounds](bugs/CRASH-69-catalogs-in-history-files.md)
-- [CRASH-70: a follower with very little memory ends instead of lagging (open)](bugs/CRASH-70-small-follower.md)
+- [CRASH-70: a follower with very little memory ended instead of lagging](bugs/CRASH-70-small-follower.md)
 - [CRASH-71: many edge types without properties ended a storage node](bugs/CRASH-71-edge-types-in-each-replica.md)
 - [CRASH-72: thousands of empty indexes ended a storage node](bugs/CRASH-72-empty-indexes-in-each-replica.md)
 - [CRASH-73: a fast load of an indexed property passed the disk throttle](bugs/CRASH-73-replicated-index-passes-disk-throttle.md)

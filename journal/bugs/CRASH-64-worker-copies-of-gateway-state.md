@@ -22,5 +22,6 @@ In one run of each of the tester's cases, a gateway grew by about 60 MiB for 240
 **Cost.** A query takes the lock for `min_positions`, for `include_positions`, and in a restored cluster. A listing releases it every 256 streams, but a worker that is
 descheduled while it holds the lock delays the main loop. The effect on latency was not measured. No format or message changed.
 
-**Still open.** A gateway without another role reports no headroom, so its one copy is not charged. It can still end if it has far less memory than the sequencers and
-storage nodes (`tests/known_bugs/test_gateway_headroom.py`). A report from gateways needs a protocol change, which was not attempted.
+**The remaining copy.** A gateway without another role reported no headroom, so it still ended if it had far less memory than the other nodes. From cluster version 4 on, every gateway sends
+`GatewayHeadroom` to the sequencers. The leader applies it to the retained catalogs and to new streams, and to nothing else: one small gateway must not stop ingestion.
+`tests/cluster/memory/test_gateway_headroom.py` has both cases.

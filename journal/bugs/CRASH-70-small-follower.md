@@ -1,4 +1,4 @@
-# CRASH-70: a follower with very little memory ends instead of lagging (open)
+# CRASH-70: a follower with very little memory ended instead of lagging
 
 **Found by** a model tester of the sequencers' memory limits.
 
@@ -14,4 +14,7 @@
 so `test_follower_survives_an_entry_that_fits_only_once` failed in 3 of 8 runs, against 0 of 8. It was reverted.
 A fix must also keep a large entry until it is applied. Keeping all uncommitted entries has no bound while a new leader has not committed.
 
-**Test.** `tests/known_bugs/test_small_follower.py` has one case for each cause. Both depend on a race.
+**Fix.** The cache's bound follows the current limit in the [memory budget](../design/memory-budget.md). The log's cache may also grow to the size of the unapplied entries, up to a quarter of the limit,
+which is the largest window of a follower. A sequencer refuses to start below 64 MiB. The parts were not measured separately.
+
+**Test.** `tests/cluster/memory/test_small_follower.py` has one case for each cause. Without the fix, both depend on a race.

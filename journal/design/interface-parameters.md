@@ -41,7 +41,7 @@ time on each gateway, or one for each of its workers if that is more.
 | `max_pending_queries`, `max_pending_query_bytes`, `max_ingest_bytes` (at most a sixth of the available memory) | 429 |
 | `max_pipelined_requests` of one connection | The server stops reading |
 | Unread responses, fixed at 64 MiB per connection and 256 MiB in total | 429 instead of a response above 16 KiB. Above half of the total, a connection that has read nothing for 2 s is closed. |
-| Partly received bodies: `max_buffered_request_bytes` in total, and at most an eighth of the process's memory limit and a quarter of its available memory | 429. A declared `Content-Length` reserves nothing. |
+| Partly received bodies: `max_buffered_request_bytes` in total, and at most a sixth of the available memory | 429. A declared `Content-Length` reserves nothing. |
 | A request without a valid token, where tokens are configured | Its body is discarded, and its connection holds one unsent response at most. |
 | `max_connections` | A new connection replaces one that has shown no valid token for a second, or gets 503 |
 | Three quarters of `ulimit -n` | A new connection replaces one that has sent nothing or no valid token, or is closed |
@@ -82,7 +82,7 @@ Rows are encoded only as fast as the client reads them, and the gateway stops re
 that does not read. A transaction whose unfetched results exceed `bolt_max_open_result_bytes` cannot
 run another query. When all connections together buffer twice that amount, the gateway closes those
 that have held the most for the longest time. Connections that buffer less than 256 KiB are not counted.
-It closes connections likewise when their unprocessed input, from 32 KiB each, exceeds both a quarter of the
+It closes connections likewise when their unprocessed input, from 32 KiB each, exceeds both a sixth of the
 available memory and four times `bolt_max_message_bytes`. A partly received message counts with its received bytes.
 Messages that wait behind a running query or unread rows count with their receive buffer, which is below 2 MiB.
 

@@ -5,7 +5,7 @@ The values that [resource-limits.md](resource-limits.md) and the fixes of 0.2.1 
 
 ## Reserves
 
-Each sequencer and storage node measures its memory and disk every 250 ms.
+Each sequencer and storage node measures its memory and disk every 250 ms, and each gateway its memory.
 
 | Resource | Available | Reserve |
 | --- | --- | --- |
@@ -44,7 +44,7 @@ process has four times that size available. The leader does the same with three 
 events. A node that has no memory to receive a message drops the connection, and the sender tries again.
 
 Each change of the schema keeps a copy of it in memory for `retention_ms`. A further change gets `THROTTLED`
-if those copies would exceed a quarter of the available memory of a sequencer or storage node. The delete of a split hub
+if those copies would exceed a quarter of the available memory of any node. The delete of a split hub
 keeps such a copy too, and waits under the same condition as a [move](../../docs/membership.md). While upserts are throttled,
 it waits only under the condition for a change of the schema. In each replica, a label also takes 320 bytes, an empty index 1,024, an edge type 1,280 and an edge property 128. If the new ones of a change take over 1 MiB on a
 storage node, it waits for that node's report, and gets `THROTTLED` above a quarter of its available memory. The first schema, as in a restore, may take all of it above the reserve.
