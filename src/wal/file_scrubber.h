@@ -19,6 +19,8 @@ namespace epochgraph {
 class FileScrubber {
  public:
   static constexpr Duration kMinPassInterval = 30s;
+  static constexpr std::uint64_t kSliceBytes = std::uint64_t{1} << 20;
+  static constexpr Duration kSliceInterval = 15ms;
 
   struct Callbacks {
     // Null while the server has no usable WAL.
@@ -37,13 +39,15 @@ class FileScrubber {
  private:
   void start_pass();
   void schedule_step();
-  void verify_chunk_file();
-  void verify_wal_segment();
+  void schedule_slice(Task slice);
+  void verify_chunk_slice(std::uint64_t step_end_offset);
+  // `cursor` is in the first of `remaining_segments_`.
+  void verify_wal_slice(FrameCursor cursor);
 
   EventLoop& loop_;
   FileSystem& file_system_;
   Callbacks callbacks_;
-  MonotonicTime pass_start_time_;
+  Duration pause_{};  // After the current pass.
   std::vector<std::string> remaining_paths_;
   std::uint64_t chunk_offset_ = 0;  // In the last of `remaining_paths_`.
   SegmentRange remaining_segments_;

@@ -144,13 +144,18 @@ Result<SegmentContents> parse_segment(std::string_view bytes, std::string_view p
   return segment;
 }
 
-Status verify_frames(File& file, std::uint64_t end_offset, std::string_view path) {
+Result<std::optional<FrameCursor>> verify_frames(File& file, FrameCursor cursor,
+                                                 std::uint64_t max_bytes, std::uint64_t end_offset,
+                                                 std::string_view path) {
   const Result<std::string> segment_header = file.read_at(0, sizeof(SegmentHeader));
   RETURN_IF_ERROR(segment_header);
   const Result<SegmentContents> segment = parse_segment(*segment_header, path);
   RETURN_IF_ERROR(segment);
-  std::uint64_t frame_number = segment->first_frame_number;
-  for (std::uint64_t offset = segment->end_offset; offset < end_offset; ++frame_number) {
+  const std::uint64_t start_offset = segment->end_offset + cursor.byte_count;
+  for (std::uint64_t offset = start_offset; offset < end_offset; ++cursor.frame_count) {
+    if (offset - start_offset >= max_bytes)
+      return std::optional(FrameCursor{cursor.frame_count, offset - segment->end_offset});
+    const std::uint64_t frame_number = segment->first_frame_number + cursor.frame_count;
     const auto make_corruption_error = [&] {
       return make_error(ErrorCode::kDataLoss, "{}: corrupt frame at offset {}", path, offset);
     };
@@ -164,7 +169,7 @@ Status verify_frames(File& file, std::uint64_t end_offset, std::string_view path
     if (*checksum != header->payload_checksum) return make_corruption_error();
     offset += sizeof(FrameHeader) + header->payload_size;
   }
-  return {};
+  return std::optional<FrameCursor>();
 }
 
 Status SegmentWriter::write_header(std::uint64_t first_frame_number) {

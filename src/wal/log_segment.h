@@ -4,6 +4,7 @@
 
 #include <cstdint>
 #include <memory>
+#include <optional>
 #include <span>
 #include <string>
 #include <string_view>
@@ -48,8 +49,17 @@ std::uint32_t compute_record_checksum(std::string_view record);
 // header is invalid or a valid frame follows an invalid one. `path` is for error messages.
 Result<SegmentContents> parse_segment(std::string_view bytes, std::string_view path);
 
-// Verifies the header and the frames that end at `end_offset`, without loading the whole file.
-Status verify_frames(File& file, std::uint64_t end_offset, std::string_view path);
+// The verified frames at the start of a segment.
+struct FrameCursor {
+  std::uint64_t frame_count = 0;
+  std::uint64_t byte_count = 0;
+};
+
+// Verifies the header and the frames after `cursor`, until it has read `max_bytes` or reached
+// `end_offset`. Returns the cursor for the next call, or nothing at `end_offset`.
+Result<std::optional<FrameCursor>> verify_frames(File& file, FrameCursor cursor,
+                                                 std::uint64_t max_bytes, std::uint64_t end_offset,
+                                                 std::string_view path);
 
 // Threads: one at a time.
 class SegmentWriter {

@@ -299,20 +299,24 @@ Status WriteAheadLog::retire_segments() {
   return {};
 }
 
-Status WriteAheadLog::verify_segment(std::uint64_t number) {
+Result<std::optional<FrameCursor>> WriteAheadLog::verify_segment(std::uint64_t number,
+                                                                 FrameCursor cursor,
+                                                                 std::uint64_t max_bytes) {
   const std::lock_guard maintenance_lock(maintenance_mutex_);
   std::uint64_t byte_count = 0;
   {
     const std::lock_guard lock(state_mutex_);
     const auto segment = std::ranges::find(segments_, number, &SegmentEntry::number);
-    if (segment == segments_.end()) return {};
+    if (segment == segments_.end()) return std::optional<FrameCursor>();
     byte_count = segment->byte_count;
   }
   const std::string path = get_path(number, kSegmentSuffix);
   const auto file = file_system_.open_file(path, OpenMode::kRead);
-  if (!file) return file.get_error().code == ErrorCode::kNotFound ? file.get_error() : Status();
-  if (byte_count > 0) (*file)->drop_cached_pages(byte_count);
-  return verify_frames(**file, byte_count, path);
+  if (!file && file.get_error().code == ErrorCode::kNotFound) return file.get_error();
+  if (!file) return std::optional<FrameCursor>();
+  // Later steps keep the pages that the kernel has read ahead.
+  if (byte_count > 0 && cursor.frame_count == 0) (*file)->drop_cached_pages(byte_count);
+  return verify_frames(**file, cursor, max_bytes, byte_count, path);
 }
 
 SegmentRange WriteAheadLog::get_segment_range() const {

@@ -77,8 +77,9 @@ class WriteAheadLog {
   Status retire_segments();
 
   // Rereads the synced frames of a segment from the disk, and fails if they are damaged or missing.
-  // Succeeds if the segment was released, or if it exists but cannot be opened.
-  Status verify_segment(std::uint64_t number);
+  // Succeeds if the segment was released, or if it exists but cannot be opened. See verify_frames.
+  Result<std::optional<FrameCursor>> verify_segment(std::uint64_t number, FrameCursor cursor,
+                                                    std::uint64_t max_bytes);
   SegmentRange get_segment_range() const;
 
   // True if the active segment is half full of small frames and no spare segment exists. Large
