@@ -284,8 +284,8 @@ void SequencerMember::run_iteration() {
   // After a restart, the voters of the log's end can be newer than the applied catalog.
   std::vector<ServerId> members = raft_.get_log().get_voters();
   members.insert(members.end(), sequencers_.begin(), sequencers_.end());
-  MonotonicTime wakeup_time =
-      std::min(now + kTickInterval, peers_.send_updates(members, raft_.is_recovering()));
+  MonotonicTime wakeup_time = std::min(
+      now + kTickInterval, peers_.send_updates(members, raft_.get_leader(), raft_.is_recovering()));
   if (has_caught_up_) gateway_feed_.send_updates(progress_.get_closed_epoch(), get_hint());
   if (leader != nullptr) {
     wakeup_time = std::min(wakeup_time, leader->run_pending_work().value_or(wakeup_time));

@@ -13,6 +13,7 @@ namespace {
 constexpr Duration kMaxUpdateInterval = 100ms;
 // Reports are gathered for this long per server of the cluster: about 1 ms with 180 servers.
 constexpr Duration kGatherTimePerServer = 5us;
+constexpr Duration kFollowerReportInterval = 30ms;
 constexpr Duration kPeerTimeout = 1s;
 constexpr Duration kWarningInterval = 10s;
 constexpr std::size_t kMaxQueuedBytes = std::size_t{64} << 20;
@@ -20,8 +21,13 @@ constexpr std::size_t kMaxQueuedBytes = std::size_t{64} << 20;
 }  // namespace
 
 void PeerExchange::handle_report(StorageReport report) {
-  if (progress_.record_report(report, context_.loop.get_time())) {
-    unsent_reports_.push_back(std::move(report));
+  if (!progress_.record_report(report, context_.loop.get_time())) return;
+  for (ReportQueue* queue : {&leader_queue_, &broadcast_queue_}) {
+    // A report supersedes its server's earlier ones, except for their headroom.
+    std::erase_if(queue->reports, [&](const StorageReport& queued) {
+      return queued.server == report.server && !queued.headroom;
+    });
+    queue->reports.push_back(report);
   }
 }
 
@@ -37,34 +43,48 @@ void PeerExchange::handle_update(ServerId sender, PeerUpdate update) {
   for (StorageReport& report : update.reports) progress_.record_report(std::move(report), now);
 }
 
-MonotonicTime PeerExchange::send_updates(const std::vector<ServerId>& members, bool is_recovering) {
+MonotonicTime PeerExchange::send_updates(const std::vector<ServerId>& members,
+                                         std::optional<ServerId> leader, bool is_recovering) {
   const MonotonicTime now = context_.loop.get_time();
   const Duration gather_time =
       kGatherTimePerServer * static_cast<int>(history_.get_catalog().topology.servers.size());
-  if (send_time_) {
-    const MonotonicTime due_time =
-        *send_time_ + (unsent_reports_.empty() ? kMaxUpdateInterval : gather_time);
-    if (now < due_time) return due_time;
+  const Duration broadcast_delay =
+      leader ? std::max(gather_time, kFollowerReportInterval) : gather_time;
+  MonotonicTime due_time =
+      broadcast_queue_.send_time +
+      (broadcast_queue_.reports.empty() ? kMaxUpdateInterval : broadcast_delay);
+  if (now >= due_time) {
+    std::set<ServerId> receivers(members.begin(), members.end());
+    for (const auto& [id, peer] : peers_) {
+      if (now - peer.receive_time < kPeerTimeout) receivers.insert(id);
+    }
+    send_reports(broadcast_queue_, receivers, is_recovering);
+    due_time = now + kMaxUpdateInterval;
+    if (!leader || receivers.contains(*leader)) leader_queue_.reports.clear();
   }
-  send_time_ = now;
-  std::set<ServerId> receivers(members.begin(), members.end());
-  for (const auto& [id, peer] : peers_) {
-    if (now - peer.receive_time < kPeerTimeout) receivers.insert(id);
-  }
+  if (!leader || leader_queue_.reports.empty()) return due_time;
+  if (now < leader_queue_.send_time + gather_time)
+    return std::min(due_time, leader_queue_.send_time + gather_time);
+  send_reports(leader_queue_, {*leader}, is_recovering);
+  return due_time;
+}
+
+void PeerExchange::send_reports(ReportQueue& queue, const std::set<ServerId>& receivers,
+                                bool is_recovering) {
+  queue.send_time = context_.loop.get_time();
   const ServerDescriptor* self = find_server(context_.server_id);
   const PeerUpdate update{self != nullptr ? self->address : "",
                           *estimate_clock(context_.server_id),
                           is_recovering,
                           history_.get_last_epoch(),
                           progress_.get_closed_epoch(),
-                          std::exchange(unsent_reports_, {})};
+                          std::exchange(queue.reports, {})};
   for (const ServerId peer : receivers) {
     if (peer != context_.server_id &&
         context_.messenger.get_network().get_queued_bytes(peer) < kMaxQueuedBytes) {
       context_.messenger.send_message(peer, update);
     }
   }
-  return now + kMaxUpdateInterval;
 }
 
 std::optional<PeerClock> PeerExchange::estimate_clock(ServerId member) const {

@@ -1,10 +1,13 @@
 // What members tell each other outside Raft: their clocks, their state and their subscribers'
-// reports. All-to-all exchange lets each member close epochs without a hop through the leader.
+// reports. The leader gets a report at once, because acknowledgements wait for the entry that
+// records a close. The other members get it within 30 ms, or at once while no leader is known, so
+// each can close epochs and trim its log by itself.
 // Ownership: the constructor's arguments outlive the object.
 #pragma once
 
 #include <map>
 #include <optional>
+#include <set>
 #include <vector>
 
 #include "rpc/message_types.h"
@@ -49,7 +52,8 @@ class PeerExchange {
   void handle_update(ServerId sender, PeerUpdate update);
   // Sends an update, if one is due, to `members` and to every other member that sends updates, so
   // that a leader gets the clocks of followers that do not know it yet. Returns the next due time.
-  MonotonicTime send_updates(const std::vector<ServerId>& members, bool is_recovering);
+  MonotonicTime send_updates(const std::vector<ServerId>& members, std::optional<ServerId> leader,
+                             bool is_recovering);
 
   // Absent unless the clocks of a majority of `voters` are known. If the wall clocks decide, it is
   // also absent while the unknown ones could change the result.
@@ -68,6 +72,12 @@ class PeerExchange {
     TimestampMs epoch_time = 0;  // Of the last committed epoch, at `receive_time`.
   };
 
+  struct ReportQueue {
+    std::vector<StorageReport> reports;
+    MonotonicTime send_time = MonotonicTime::min();  // Of the last update.
+  };
+
+  void send_reports(ReportQueue& queue, const std::set<ServerId>& receivers, bool is_recovering);
   std::optional<PeerClock> estimate_clock(ServerId member) const;
   // Whether the voters that are not heard could take the majority's wall time past `wall_time`.
   bool may_be_late(const std::vector<ServerId>& voters, TimestampMs wall_time) const;
@@ -78,8 +88,8 @@ class PeerExchange {
   ProgressTable& progress_;
   const MemberClock& clock_;
   std::map<ServerId, Peer> peers_;
-  std::vector<StorageReport> unsent_reports_;
-  std::optional<MonotonicTime> send_time_;
+  ReportQueue leader_queue_;
+  ReportQueue broadcast_queue_;
   mutable MonotonicTime next_warning_time_ = MonotonicTime::min();
 };
 
