@@ -65,6 +65,7 @@ class EpollEventLoop final : public EventLoop {
 
   // Under load, the loop then polls briefly before it sleeps.
   void enable_busy_polling() { busy_poll_policy_.emplace(); }
+  void disable_busy_polling() { busy_poll_policy_.reset(); }
   // The part of get_idle_time() that was spent polling.
   Duration get_busy_poll_time() const { return busy_poll_time_; }
 

@@ -120,10 +120,18 @@ void ClientDistributor::sample_loads() {
       [this] {
         const std::size_t previous_count = balancer_.get_active_count();
         for (const ConnectionMove& move : balancer_.plan_moves(loads_)) move_connections(move);
-        if (balancer_.get_active_count() != previous_count)
-          active_count_handler_(balancer_.get_active_count());
+        if (balancer_.get_active_count() != previous_count) apply_active_count();
         loop_.start_timer(WorkerBalancer::kInterval, [this] { sample_loads(); });
       });
+}
+
+void ClientDistributor::apply_active_count() {
+  active_count_handler_(balancer_.get_active_count());
+  if (balancer_.should_poll()) {
+    post_to_all([](ClientServers& servers) { servers.loop.enable_busy_polling(); });
+  } else {
+    post_to_all([](ClientServers& servers) { servers.loop.disable_busy_polling(); });
+  }
 }
 
 void ClientDistributor::move_connections(const ConnectionMove& move) {

@@ -8,8 +8,8 @@ namespace epochgraph {
 namespace {
 
 // Bounds on the active workers' mean utilization: at present, and as predicted for one less.
-constexpr double kMaxUtilization = 0.7;
-constexpr double kMaxPredictedUtilization = 0.62;
+constexpr double kMaxUtilization = 0.8;
+constexpr double kMaxPredictedUtilization = 0.72;
 // Fewer workers batch more and keep their caches warm. The CPU time of a fixed load grows with
 // about this power of their number.
 constexpr double kSpreadCostExponent = 0.4;

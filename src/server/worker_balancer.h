@@ -29,6 +29,9 @@ class WorkerBalancer {
   explicit WorkerBalancer(std::size_t worker_count) : worker_count_(worker_count) {}
 
   std::size_t get_active_count() const { return active_count_; }
+  // Polling gives a small client pool 15 to 35% more queries per second. Under a load that needs
+  // several workers, it costs each a tenth of a core and does not lower the p99.
+  bool should_poll() const { return active_count_ == 1; }
   // The index of the worker for a new connection.
   std::size_t select_worker() { return selection_count_++ % active_count_; }
   // Called every kInterval with the load of each worker. The moves give the active workers equal

@@ -31,14 +31,16 @@ class WorkerBalancerTest : public testing::Test {
 };
 
 TEST_F(WorkerBalancerTest, UsesOnlyTheWorkersThatTheLoadNeeds) {
-  run_load(0.65, 10s);
+  run_load(0.75, 10s);
   run_load(1, 100ms);
-  run_load(0.65, 1s);
+  run_load(0.75, 1s);
   EXPECT_THAT(counts_, ElementsAre(12, 0, 0, 0));
   run_load(1.2, 10s);
   EXPECT_THAT(counts_, ElementsAre(6, 6, 0, 0));
+  EXPECT_FALSE(balancer_.should_poll());
   run_load(0.5, 10s);
   EXPECT_THAT(counts_, ElementsAre(12, 0, 0, 0));
+  EXPECT_TRUE(balancer_.should_poll());
 }
 
 TEST_F(WorkerBalancerTest, SpreadsABurstAtOnceAndShrinksStepByStep) {
@@ -50,10 +52,10 @@ TEST_F(WorkerBalancerTest, SpreadsABurstAtOnceAndShrinksStepByStep) {
 }
 
 TEST_F(WorkerBalancerTest, RarelyRepeatsAShrinkThatOverloadedAWorker) {
-  run_load(0.8, 100s);
+  run_load(0.9, 100s);
   int overloaded_count = 0;
   for (int step = 0; step < 1000; ++step) {
-    run_load(0.8, 100ms);
+    run_load(0.9, 100ms);
     overloaded_count += counts_[0] == 12 ? 1 : 0;
   }
   EXPECT_LE(overloaded_count, 4);
