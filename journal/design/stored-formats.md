@@ -35,6 +35,30 @@ withdraws its support within a second.
 Version 2 of the stream state and of the snapshot file is written even at cluster version 1. No node of 0.1.0
 can join, and gating would have dropped the sampled hashes at each restart for as long as one node is down.
 
+### Versions 1 and 2 are only stored
+
+Every feature of version 3 had a second path for running nodes of 0.2.0, and no test ran such a node. The handshake now
+starts at version 3, so a leader needs no poll to leave version 1 or 2. It puts the raise into the next entry after its term's
+first one is committed. Until the raise is committed too, it admits nothing and answers no freshness probe.
+
+| Option | Result |
+| --- | --- |
+| Keep the poll | One node that is down keeps the cluster at version 2, so all the branches stay. |
+| Raise it in the term's first entry | The leader does not know the catalog until the entries of earlier terms are applied. |
+| Decode versions 1 and 2 as 3 | Old entries would be sliced differently than on 0.2.1, and `backup recover` would expect position slices in old WALs. |
+| **Raise it in a later entry, before any request** | Chosen. It costs one commit, once. |
+
+| Case | Behaviour |
+| --- | --- |
+| A node is missing at the restart | Version 3 without it, and version 4 once it returns. Its data has no log id, which a log that began before version 3 accepts. |
+| Version 2, with nodes of 0.2.1 and of this build | All read version 3. A leader of 0.2.1 polls, and one of this build raises at once. Reasoned, not tested. |
+| A read at an epoch of version 2 | It uses the plans of version 3. A replica of 0.2.1 that compiles another plan declines the request. Reasoned, not tested. |
+
+Checks for the old versions remain where they concern stored data: the encoding of a term's first entries, the slices of old entries,
+logs without an id or recorded nonces, and restores that an old release began. Two checks that were labelled as being for 0.2.0 were not:
+the gateway's check that a cluster is empty also covers a run's key, and a cancellation of a run has no condition in any release.
+A configuration file may still have `pin_threads`, because `cluster start` of 0.1.0 stored it by default on large hosts.
+
 ## Containers
 
 Integers are little-endian, and checksums are XXH3. The sequencers and backups use the same two
@@ -65,7 +89,7 @@ and renamed. The first chunk of a checkpoint names the partition, the epoch and 
 | A sequencer's `state`, `clock` and snapshot files, and log records | `src/format/sequencer_files.h` | The file header |
 | A data directory's `log-id` | `src/server/log_id_file.cc` | The file header |
 | The log's id, the starts of its members and the numbers of removed nodes, as metadata under `cluster/` | `src/sequencer/membership/identity_records.cc` | The key |
-| A data directory's `identity` | `src/config/data_directory.cc` | Its first line: 1 while a rollback to 0.2.0 is possible, otherwise 3 |
+| A data directory's `identity` | `src/config/data_directory.cc` | Its first line: 1 or 3 |
 | State of a stream, in snapshots and backups; version 3, from cluster version 3 on, adds checksums of blocks | `src/format/stored_stream_state.h` | Its prefix |
 | A storage node's WAL records, `topology` and checkpoint header | `src/format/storage_files.h` | The file header |
 | A backup's manifest; version 2 adds the metadata of Kafka sources, stream states of version 3, and the streams' epoch after a recovery | `src/tools/backup/backup_files.h` | The file header |

@@ -39,12 +39,11 @@ void print_response(const SourceOptions& options, const ApiRequest& request) {
 void send_change(const SourceOptions& options, ApiRequest request) {
   ApiClient client(options.client);
   const Epoch committed_epoch = fetch_restore_status(client, kRetryDuration).epoch;
-  if (fetch_cluster_version(client, kRetryDuration) >= kThirdClusterVersion) {
-    std::random_device device;
-    request.target +=
-        fmt::format("?command_id={}&command_epoch={}",
-                    std::uniform_int_distribution<std::uint64_t>(1)(device), committed_epoch);
-  }
+  check_cluster_is_supported(client, kRetryDuration, committed_epoch);
+  std::random_device device;
+  request.target +=
+      fmt::format("?command_id={}&command_epoch={}",
+                  std::uniform_int_distribution<std::uint64_t>(1)(device), committed_epoch);
   print_json(get_or_throw(client.send_with_retries(request, kRetryDuration)));
 }
 

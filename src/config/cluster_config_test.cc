@@ -38,6 +38,18 @@ TEST(ClusterConfigTest, SurvivesFormattingAndParsing) {
   EXPECT_EQ(resolve_settings(parsed.settings)->sequencer.retention_ms, 5);
 }
 
+TEST(ClusterConfigTest, OnlyAStoredFileMayHavePinThreads) {
+  ClusterConfig config = plan_local_cluster();
+  const SettingValues expected_settings = config.settings;
+  EXPECT_THAT(parse_setting_assignments({"pin_threads=true"}, config.settings).get_error().message,
+              HasSubstr("unknown setting"));
+  config.settings["pin_threads"] = true;
+  EXPECT_EQ(get_or_throw(parse_config(format_config(config), "test")).settings, expected_settings);
+  config.settings["polling_min_reads_per_second"] = std::int64_t{1};
+  EXPECT_THAT(parse_config(format_config(config), "test").get_error().message,
+              HasSubstr("polling_min_reads_per_second"));
+}
+
 TEST(ClusterConfigTest, OnlyAStoredErasureDelayMayBeBelowTenSeconds) {
   ClusterConfig config = plan_local_cluster({.setting_assignments = {"erasure_delay_ms=10000"}});
   EXPECT_TRUE(validate_new_config(config));

@@ -145,6 +145,8 @@ ClusterConfig parse_document(const toml::table& document) {
   }
   if (document.contains("settings")) {
     config.settings = parse_settings(reader.get_required<toml::table>("settings"));
+    // `cluster start` of release 0.1.0 stored this setting, which no longer exists, by default.
+    config.settings.erase("pin_threads");
   }
   get_or_throw(validate_config(config));
   return config;

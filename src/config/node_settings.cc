@@ -56,13 +56,6 @@ constexpr auto kOperatorSettingNames =
                                      "erasure_delay_ms",
                                      "transfer_bytes_per_second"});
 
-// Settings of earlier releases, with their defaults. They are accepted and have no effect.
-const SettingValues& get_retired_settings() {
-  static const SettingValues kSettings{{"pin_threads", false},
-                                       {"polling_min_reads_per_second", std::int64_t{2000}}};
-  return kSettings;
-}
-
 // Calls `function(group, name, field, description)` for each field of `settings`.
 template <typename Function>
 void for_each_setting(NodeSettings& settings, Function function) {
@@ -95,7 +88,6 @@ void for_each_setting(NodeSettings& settings, Function function) {
 }
 
 Result<SettingValue> find_default_value(const std::string& name) {
-  if (get_retired_settings().contains(name)) return get_retired_settings().at(name);
   for (const SettingDescription& setting : list_settings()) {
     if (setting.name == name) return setting.default_value;
   }

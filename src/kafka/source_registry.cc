@@ -357,11 +357,9 @@ Result<UpdateMetadata> SourceRegistry::build_command(Change& change) const {
   RETURN_IF_ERROR(updates);
   updates->push_back({last_command.key, encode_source_record(CommandIdentity{
                                             change.command.id, timeline.get_newest_epoch()})});
-  // A lease may be absent again after a PUT and a DELETE. Gateways of 0.2.0 record no command.
+  // A lease may be absent again after a PUT and a DELETE.
   const MetadataCondition lease = make_lease_condition(timeline, change.name);
-  const bool uses_lease =
-      lease.value || timeline.get_newest_catalog()->cluster_version < kThirdClusterVersion;
-  return UpdateMetadata{*std::move(updates), uses_lease ? lease : last_command};
+  return UpdateMetadata{*std::move(updates), lease.value ? lease : last_command};
 }
 
 void SourceRegistry::apply_change(const std::shared_ptr<Change>& change) {

@@ -316,11 +316,8 @@ void SequencerMember::maintain_caches() {
 }
 
 void SequencerMember::check_links(MonotonicTime now) {
-  // The catalog of epoch 0 is the configuration file's, which does not know the cluster's version.
-  const bool may_ping = history_.get_last_epoch() != Epoch() &&
-                        history_.get_catalog().cluster_version >= kThirdClusterVersion;
   const std::optional<ServerId> closer_voter =
-      may_ping ? round_trips_.find_closer_voter(raft_.get_log().get_voters()) : std::nullopt;
+      round_trips_.find_closer_voter(raft_.get_log().get_voters());
   if (update_leader() == nullptr) return;
   if ((inbound_link_.check_window(now) || closer_voter) &&
       raft_.resign_for_slow_link(closer_voter)) {

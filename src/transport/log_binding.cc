@@ -89,7 +89,7 @@ PeerAccess LogBinding::check_peer(ServerId peer, const LogClaim& claim) {
     ++generation_;
   }
   // A majority of the sequencers are no survivors, although they may need this server's vote before
-  // they can commit, or run release 0.2.0, which does not say whether it commits.
+  // they can commit.
   const bool may_be_survivor = is_empty() && (claim.log_id || claim.has_unidentified_data) &&
                                !claim.has_committed && !record_sequencer_log(peer, claim.log_id);
   if (may_be_survivor)

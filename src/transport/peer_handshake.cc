@@ -56,7 +56,13 @@ Status PeerHandshake::handle_hello(std::string_view message) {
     send_hello();
   }
   const VersionRange& versions = identity_.wire_versions;
-  if (hello.newest_version < versions.oldest || hello.oldest_version > versions.newest) {
+  if (hello.newest_version < versions.oldest) {
+    return make_error(ErrorCode::kDataLoss,
+                      "the peer has wire version {}, and a rolling upgrade needs release 0.2.1 or "
+                      "later; stop all nodes, then start them with this release",
+                      hello.newest_version);
+  }
+  if (hello.oldest_version > versions.newest) {
     return make_error(ErrorCode::kDataLoss,
                       "the peer has wire version {}, and this node supports {} to {}",
                       hello.newest_version, versions.oldest, versions.newest);
@@ -75,7 +81,6 @@ Status PeerHandshake::handle_hello(std::string_view message) {
                       hello.sender, hello.receiver, identity_.server_id);
   }
   peer_hello_ = message;
-  wire_version_ = std::min(hello.newest_version, versions.newest);
   peer_worker_number_ = hello.worker_number;
   if (!is_initiator_) output_.push_back(compute_proof(identity_.cluster_secret, false));
   return {};

@@ -20,7 +20,7 @@ namespace epochgraph {
 
 // The cluster versions whose messages this build reads and writes. Two servers connect if their
 // ranges overlap, and then use the messages of the catalog's version.
-inline constexpr VersionRange kWireVersions{2, kNewestClusterVersion};
+inline constexpr VersionRange kWireVersions{kThirdClusterVersion, kNewestClusterVersion};
 inline constexpr std::size_t kMaxHandshakeMessageBytes = 1024;
 
 struct ServerIdentity {
@@ -45,8 +45,6 @@ class PeerHandshake {
   // Authenticated only once the handshake is complete.
   ServerId get_peer() const { return peer_; }
   std::uint32_t get_peer_worker_number() const { return peer_worker_number_; }
-  // The newest version that both servers support.
-  ClusterVersion get_wire_version() const { return wire_version_; }
 
  private:
   Status handle_hello(std::string_view message);
@@ -58,7 +56,6 @@ class PeerHandshake {
   const bool is_initiator_;
   ServerId peer_;
   std::uint32_t peer_worker_number_ = 0;
-  ClusterVersion wire_version_ = 0;
   std::string own_hello_;
   std::string peer_hello_;
   std::vector<std::string> output_;

@@ -67,7 +67,9 @@ TEST(PeerHandshakeTest, RequiresACommonWireVersion) {
   EXPECT_EQ(send_hello({kWireVersions.newest, kWireVersions.newest + 1}), "");
   EXPECT_THAT(send_hello({kWireVersions.newest + 1, kWireVersions.newest + 2}),
               HasSubstr("wire version"));
-  EXPECT_THAT(send_hello({1, 1}), HasSubstr("wire version"));
+  EXPECT_EQ(send_hello({2, 3}), "");
+  for (const ClusterVersion version : {1, 2})
+    EXPECT_THAT(send_hello({version, version}), HasSubstr("stop all nodes, then start them"));
 }
 
 TEST(PeerHandshakeTest, ProofIsValidForOneConnectionAndOneSide) {

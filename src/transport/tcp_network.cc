@@ -373,7 +373,6 @@ void TcpNetwork::read_frames(Connection& connection) {
       if (!status) return connection.refuse_peer(status.get_error());
       if (!connection.handshake->is_complete()) continue;
       connection.claims.server = connection.handshake->get_peer();
-      connection.claims.wire_version = connection.handshake->get_wire_version();
       if (binding_ != nullptr)
         connection.claims.initial_commit_count = binding_->get_commit_count();
       const RemoteWorker worker(connection.handshake->get_peer(),
@@ -414,7 +413,7 @@ void TcpNetwork::read_frames(Connection& connection) {
 }
 
 void TcpNetwork::send_log_claim(Connection& connection) {
-  if (binding_ == nullptr || connection.claims.wire_version < kThirdClusterVersion) return;
+  if (binding_ == nullptr) return;
   const std::uint64_t generation = binding_->get_generation();
   const bool has_committed = binding_->get_commit_count() > connection.claims.initial_commit_count;
   if (connection.claims.sent_generation == generation &&
@@ -430,12 +429,11 @@ void TcpNetwork::send_log_claim(Connection& connection) {
 
 PeerAccess TcpNetwork::check_access(Connection& connection) {
   if (binding_ == nullptr) return PeerAccess::kAll;
+  if (!connection.claims.peer_claim) return PeerAccess::kNone;
   const std::uint64_t generation = binding_->get_generation();
   if (std::exchange(connection.claims.checked_generation, generation) != generation) {
-    // A release before cluster version 3 sends no claim.
-    connection.claims.access = binding_->check_peer(
-        connection.claims.server,
-        connection.claims.peer_claim.value_or(LogClaim{.has_unidentified_data = true}));
+    connection.claims.access =
+        binding_->check_peer(connection.claims.server, *connection.claims.peer_claim);
   }
   return connection.claims.access;
 }

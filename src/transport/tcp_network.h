@@ -79,7 +79,6 @@ class TcpNetwork final : public Network {
   // The exchange of log claims on an authenticated connection.
   struct ClaimState {
     ServerId server;  // Never an alias.
-    ClusterVersion wire_version = 0;
     std::optional<LogClaim> peer_claim;
     PeerAccess access = PeerAccess::kNone;
     // The generations of the LogBinding for `access`, and for the last claim that was sent.

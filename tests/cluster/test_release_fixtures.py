@@ -208,8 +208,8 @@ def test_data_directories_open_whole(release: Release, stored_cluster: Cluster) 
     assert_source_is_intact(stored_cluster.create_client(), release)
 
 
-def test_partial_upgrade_permits_only_a_safe_rollback(release: Release) -> None:
-    """Only 0.2.1 accepts version 3 in `identity`. 0.1.0 would misread the new WAL."""
+def test_stored_cluster_reaches_version_3_without_one_node(release: Release) -> None:
+    """Releases before 0.2.1 would misread the new WAL, and refuse version 3 in `identity`."""
     cluster = prepare_stored_cluster(release)
     absent_id = cluster.get_nodes("storage")[-1]["id"]
     started_nodes = [node for node in cluster.get_nodes() if node["id"] != absent_id]
@@ -227,15 +227,21 @@ def test_partial_upgrade_permits_only_a_safe_rollback(release: Release) -> None:
         paths = [
             Path(n["data_dir"]) / "identity" for n in started_nodes if n["roles"] != ["gateway"]
         ]
-        return {path.read_text().split()[1] for path in paths} == {expected_version}
+        return {path.read_text().split()[1] for path in paths} == {"3"}
 
     try:
         for node in started_nodes:
             cluster.start_node(node["id"])
         wait_until(is_ready, "readiness")
-        cluster_version = cluster.create_client().get_status()["cluster_version"]
-        expected_version = "1" if cluster_version == 2 else "3"
-        wait_until(has_expected_versions, f"directories of version {expected_version}")
+        client = cluster.create_client()
+        release.append_events(client)
+        release.assert_state(client)
+        assert client.get_status()["cluster_version"] == 3
+        wait_until(has_expected_versions, "directories of version 3")
+        cluster.start_node(absent_id)
+        cluster.wait_until_healthy()
+        wait_until(lambda: client.get_status()["cluster_version"] > 3, "newest cluster version")
+        release.assert_state(client)
     finally:
         cluster.stop_nodes()
         cluster.port_lock.close()

@@ -81,10 +81,7 @@ def test_connections_move_to_more_workers_under_load(start_cluster):
 
 
 def test_metrics_and_limits_cover_the_whole_process(start_cluster):
-    # The two settings of release 0.1.0 are still accepted.
-    cluster = start_servers(
-        start_cluster, max_connections=8, pin_threads="true", polling_min_reads_per_second=1
-    )
+    cluster = start_servers(start_cluster, max_connections=8)
     clients = [cluster.create_client() for _ in range(8)]
     (query_count,) = clients[0].fetch_metric("queries_total", "local")
     for client in clients:

@@ -152,7 +152,7 @@ TEST(QueryCases, EveryLayoutReturnsTheExpectedRowsInTheSameOrder) {
 
 TEST(QueryCases, TypingRulesApplyDuringARollingUpgrade) {
   const std::unique_ptr<InProcessCluster> cluster =
-      load_graph({"version 2", {.partition_count = 4, .cluster_version = 2}});
+      load_graph({"version 3", {.partition_count = 4, .cluster_version = kThirdClusterVersion}});
   for (const QueryCase& query_case : load_query_cases()) {
     SCOPED_TRACE(query_case.name);
     if (query_case.name.starts_with("typing.cases")) run_case(*cluster, query_case, false);

@@ -96,9 +96,7 @@ void MatchProgress::verify_node(PlanBuilder& builder, Slot node) {
 
 void MatchProgress::guard_key(PlanBuilder& builder, const Expression& predicate,
                               const Expression& key) {
-  // Below that version, a server of 0.2.0 must compile the same plan.
-  if (builder.get_plan().catalog->cluster_version < kThirdClusterVersion || is_invariant(key))
-    return;
+  if (is_invariant(key)) return;
   for (const PendingPredicate& pending : std::vector(predicates)) {
     const Expression& test = *pending.expression;
     if (&test == &predicate) return;

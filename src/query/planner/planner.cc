@@ -64,8 +64,7 @@ Result<QueryPlanPtr> compile_plan(std::string_view query_text, const CatalogPtr&
     plan->catalog = catalog;
     plan->partition_groups = group_partitions(catalog->topology);
 
-    plan->has_guarded_plan = catalog->cluster_version >= kThirdClusterVersion &&
-                             has_further_guards(plan->query, guard_level);
+    plan->has_guarded_plan = has_further_guards(plan->query, guard_level);
     if (guard_level != GuardLevel::kInlined) apply_guards(plan->query, guard_level);
     move_predicates_into_patterns(plan->query, catalog->schema, settings.disabled_rules);
     PlanBuilder builder(*plan, settings);

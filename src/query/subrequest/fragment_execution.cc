@@ -135,7 +135,7 @@ class FragmentExecution::Implementation final : public PipelineHost {
   // An error may depend on the rules too. After overrides the list may be empty; it still keeps
   // split_reply from decoding the request without them.
   void prepend_zone_digests() {
-    if (!plan_ || plan_->catalog->cluster_version < kThirdClusterVersion) return;
+    if (!plan_) return;
     reply_.insert(
         0, encode_to_string(std::pair(ReplyKind::kZoneDigests, zone_usage_.encode_digests())));
   }

@@ -21,6 +21,10 @@ Error make_inactive_restore_error(std::string_view stream) {
                     quote_text(stream));
 }
 
+bool is_run_cancellation(const MetadataUpdate& update) {
+  return !update.value && update.key.starts_with(kPendingRestorePrefix);
+}
+
 Status check_load_allows_update(const format::StoredLoad& load, const MetadataUpdate& update) {
   const bool is_restore = is_restore_stream(load.stream);
   if (update.key == kRestoreRecordKey && !update.value && is_restore)
@@ -113,8 +117,7 @@ Status WritePreconditions::check_metadata_update(const UpdateMetadata& command,
   }
   const bool is_restore_step = command.condition && command.condition->key == kRestoreRecordKey;
   if (const std::optional<RestoreRecord> restore = find_incomplete_restore()) {
-    // Only the restore steps of a gateway of 0.2.0 have no condition.
-    if (is_restore_step || !command.condition) return {};
+    if (is_restore_step || std::ranges::all_of(command.updates, is_run_cancellation)) return {};
     return make_incomplete_restore_error(*restore);
   }
   if (is_restore_step) return make_error(kInvalid, "the restore is already complete");

@@ -125,8 +125,7 @@ std::optional<Catalog> IndexSelector::propose_catalog(const Catalog& current,
   }
   if (!copied.empty() && copied_bytes > static_cast<double>(max_bytes))
     return demote_index(current, copied.front().index, "max_replicated_index_bytes is exceeded");
-  if (current.promoted_property || current.cluster_version == kFirstClusterVersion)
-    return std::nullopt;
+  if (current.promoted_property) return std::nullopt;
 
   const double free_bytes = kPromotionBudgetShare * static_cast<double>(max_bytes) - copied_bytes;
   for (auto candidate = estimates.rbegin(); candidate != estimates.rend(); ++candidate) {

@@ -66,13 +66,6 @@ TEST_F(IndexSelectorTest, DemotesIndexWhileUpdatesOutweighReads) {
   EXPECT_THAT(catalog_.replicated_properties, ElementsAre(kSecond, kFirst));
 }
 
-TEST_F(IndexSelectorTest, PromotesNothingInFirstClusterVersion) {
-  catalog_.replicated_properties.clear();
-  catalog_.cluster_version = kFirstClusterVersion;
-  report_statistics({.property = kFirst, .value_bytes = 9});
-  EXPECT_THAT(catalog_.replicated_properties, ElementsAre());
-}
-
 TEST_F(IndexSelectorTest, KeepsIndexLocalForAnHourAfterAConditionalUpsert) {
   Record upsert{.operation = Operation::kUpsertNode,
                 .node = {LabelId(), Scalar::make_int(1)},

@@ -102,7 +102,10 @@ void Leader::handle_commit() {
     batches_.handle_commit(changed.stream);
   }
   tail_.metadata.handle_commit(history.get_last_record().metadata);
-  if (history.get_last_index() == first_index_) tail_.catalog = state.catalog;
+  if (history.get_last_index() == first_index_) {
+    tail_.catalog = state.catalog;
+    if (state.catalog->cluster_version < kThirdClusterVersion) raise_stored_version();
+  }
   if (history.get_last_index() == first_index_ || state.catalog->version == state.position.epoch) {
     pacer_.set_topology(state.catalog->topology);
   }
@@ -127,6 +130,14 @@ void Leader::handle_commit() {
   }
   counters.commit_latency.record_duration(commit_time_ - tail_.sealed.front().seal_time);
   tail_.sealed.pop_front();
+}
+
+void Leader::raise_stored_version() {
+  spdlog::info("raising the cluster version from {} to {}", tail_.catalog->cluster_version,
+               kThirdClusterVersion);
+  tail_.edit_catalog().cluster_version = kThirdClusterVersion;
+  ready_index_ = raft.get_log().get_last_index() + 1;
+  probes_.raise_min_index(ready_index_);
 }
 
 std::optional<MonotonicTime> Leader::run_pending_work() {
@@ -336,7 +347,7 @@ bool Leader::seal_epoch(MonotonicTime now) {
   GRAPH_CHECK(raft.is_leader() && raft.get_term() == term_,
               "the leader of term {} seals an epoch in term {}", term_, raft.get_term());
   GRAPH_CHECK(is_ready() || !has_open_content(),
-              "requests were admitted before entry {} was committed", first_index_);
+              "requests were admitted before entry {} was committed", ready_index_);
   if (is_ready()) planner_.plan_epoch(now);
 
   const Epoch closed_epoch = progress.get_closed_epoch();

@@ -51,8 +51,12 @@ class Leader : private LeaderDependencies {
 
  private:
   LeaderHint get_hint() const { return {term_, context.server_id}; }
-  // True once the history includes every entry of earlier terms, and one of this term.
-  bool is_ready() const { return history.get_last_index() >= first_index_; }
+  // True once the history includes every entry of earlier terms and one of this term, and has
+  // cluster version 3 or later.
+  bool is_ready() const { return history.get_last_index() >= ready_index_; }
+  // Raises a stored cluster of version 1 or 2 to version 3 in the open epoch. It needs no poll,
+  // because the handshake refuses every server that lacks version 3.
+  void raise_stored_version();
   bool load_last_entry();
   std::uint64_t get_end_offset() const;
   // The size below which a batch may add data.
@@ -77,6 +81,7 @@ class Leader : private LeaderDependencies {
 
   const raft::Term term_;
   const raft::LogIndex first_index_;
+  raft::LogIndex ready_index_ = first_index_;
   LogTail tail_;
   BatchQueue batches_;
   Throttle throttle_;

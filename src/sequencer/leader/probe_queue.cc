@@ -14,12 +14,17 @@ constexpr std::size_t kMaxWaitingCount = 4096;
 
 void ProbeQueue::add_probe(const GatewayRoute& route, const FreshnessProbe& probe) {
   if (probes_.size() >= kMaxWaitingCount) probes_.pop_front();
-  raft::LogIndex index = std::max(raft.get_commit_index(), first_index_);
+  raft::LogIndex index = std::max(raft.get_commit_index(), min_index_);
   for (const SealedEpoch& epoch : tail_.sealed) {
     if (context.loop.get_time() - epoch.seal_time < kMaxUnconfirmedSealAge) break;
     index = std::max(index, epoch.index);
   }
   probes_.push_back({{route, probe.probe_id}, raft.get_replicator().request_read_round(), index});
+}
+
+void ProbeQueue::raise_min_index(raft::LogIndex index) {
+  min_index_ = index;
+  for (WaitingProbe& probe : probes_) probe.index = std::max(probe.index, index);
 }
 
 void ProbeQueue::answer_probes(const LeaderHint& hint) {

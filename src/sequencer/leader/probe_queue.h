@@ -14,9 +14,11 @@ class ProbeQueue : private LeaderDependencies {
   // `first_index` is that of the term's first entry. `tail` outlives this object.
   ProbeQueue(const LeaderDependencies& dependencies, const LogTail& tail,
              raft::LogIndex first_index)
-      : LeaderDependencies(dependencies), tail_(tail), first_index_(first_index) {}
+      : LeaderDependencies(dependencies), tail_(tail), min_index_(first_index) {}
 
   void add_probe(const GatewayRoute& route, const FreshnessProbe& probe);
+  // No waiting or later probe is answered with an entry before `index`.
+  void raise_min_index(raft::LogIndex index);
   void answer_probes(const LeaderHint& hint);
   // Answers every probe without an epoch.
   void redirect_probes(const LeaderHint& hint) const;
@@ -29,7 +31,7 @@ class ProbeQueue : private LeaderDependencies {
   };
 
   const LogTail& tail_;
-  const raft::LogIndex first_index_;
+  raft::LogIndex min_index_;
   std::deque<WaitingProbe> probes_;
 };
 

@@ -51,9 +51,7 @@ void CampaignGuard::record_report(ServerId server, const ProgressReport& report,
 }
 
 bool CampaignGuard::should_forward_reports() const {
-  // The catalog of epoch 0 is the configuration file's, which does not know the cluster's version.
-  return !raft_.get_leader() && scanned_ && scanned_->positions.back().epoch != Epoch() &&
-         scanned_->catalog->cluster_version >= kThirdClusterVersion;
+  return !raft_.get_leader() && scanned_ && scanned_->positions.back().epoch != Epoch();
 }
 
 bool CampaignGuard::should_ignore(const Subscribe& subscription) const {

@@ -23,7 +23,7 @@
 
 namespace epochgraph {
 
-// From a member without a leader to the other voters, from cluster version 3 on. A storage server
+// From a member without a leader to the other voters. A storage server
 // may not know them, and one that waits for memory reports to a single member.
 struct ForwardedProgress {
   static constexpr MessageType kType = MessageType::kForwardedProgress;

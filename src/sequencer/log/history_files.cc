@@ -67,11 +67,7 @@ void HistoryFiles::load_files() {
 
 void HistoryFiles::store_epochs(const TrimPoint& point, const std::optional<DiskSpace>& disk) {
   const Epoch epoch = point.state->position.epoch;
-  // After a rollback, release 0.2.0 would never erase the files.
-  if (epoch <= history_.get_state().horizon || is_disk_short(disk) ||
-      history_.get_catalog().cluster_version < kThirdClusterVersion) {
-    return;
-  }
+  if (epoch <= history_.get_state().horizon || is_disk_short(disk)) return;
   std::optional<std::string> bytes = history_.encode_trimmed_epochs(point);
   if (!bytes) return;
   stored_epochs_.insert(epoch);

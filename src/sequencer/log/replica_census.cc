@@ -10,7 +10,7 @@ namespace {
 
 constexpr Duration kReportLifetime = 6s;
 // A server renews its subscriptions within this time, unless they wait for memory or disk space.
-// It then sends ForwardedPosition, unless it runs release 0.2.0 or has no replica with an epoch.
+// It then sends ForwardedPosition, unless it has no replica with an epoch.
 constexpr Duration kPositionTimeout = 3s;
 
 }  // namespace
@@ -48,12 +48,11 @@ void ReplicaCensus::clear_reports() {
   positions_.clear();
 }
 
-bool ReplicaCensus::has_answered(ServerId server, ClusterVersion cluster_version,
-                                 MonotonicTime now) const {
+bool ReplicaCensus::has_answered(ServerId server, MonotonicTime now) const {
   const auto found = servers_.find(server);
   if (found == servers_.end() || now - found->second.report_time > kReportLifetime) return false;
   if (positions_.contains(server)) return true;
-  return (cluster_version < kThirdClusterVersion || found->second.intact_partitions.empty()) &&
+  return found->second.intact_partitions.empty() &&
          now - found->second.first_report_time >= kPositionTimeout;
 }
 
@@ -84,7 +83,7 @@ std::optional<UnverifiedPartition> ReplicaCensus::find_unverified_servers(
     const Catalog& catalog, std::span<const EpochPosition> positions, MonotonicTime now) const {
   UnverifiedPartition result;
   for (const ServerDescriptor& server : catalog.topology.servers) {
-    if (server.is_storage && !has_answered(server.id, catalog.cluster_version, now))
+    if (server.is_storage && !has_answered(server.id, now))
       result.silent_servers.push_back(server.id);
   }
   std::set<ServerId> ahead_servers;
@@ -105,7 +104,7 @@ std::optional<UnverifiedPartition> ReplicaCensus::find_unverified_partition(
     std::size_t covered_count = 0;
     const auto is_replica = [&](ServerId id) { return std::ranges::count(replicas, id) != 0; };
     for (const ServerId server : replicas) {
-      if (!has_answered(server, catalog.cluster_version, now)) {
+      if (!has_answered(server, now)) {
         result.silent_servers.push_back(server);
       } else if (std::ranges::count(result.ahead_servers, server) != 0) {
         continue;

@@ -50,7 +50,7 @@ class ReplicaCensus {
     MonotonicTime time;
   };
 
-  bool has_answered(ServerId server, ClusterVersion cluster_version, MonotonicTime now) const;
+  bool has_answered(ServerId server, MonotonicTime now) const;
   std::map<PartitionId, std::vector<ServerId>> list_ahead_servers(
       std::span<const EpochPosition> positions, MonotonicTime now) const;
   // True if the log has another entry for an epoch that `server` has received as committed.

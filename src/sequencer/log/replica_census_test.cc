@@ -15,10 +15,7 @@ class RebootTest : public testing::Test {
  protected:
   static constexpr ServerId kSpare{20};
 
-  explicit RebootTest(ClusterVersion version = kNewestClusterVersion)
-      : cluster({.gateway_count = 1, .partition_count = 1}, {}, /*seed=*/1, version) {
-    cluster.wait_for_leader();
-  }
+  RebootTest() : cluster({.gateway_count = 1, .partition_count = 1}) { cluster.wait_for_leader(); }
 
   void move_replica_to_spare(ServerId source) {
     const ServerDescriptor spare{.id = kSpare, .name = "n20", .is_storage = true, .address = "s:1"};
@@ -116,20 +113,6 @@ TEST_F(RebootTest, ReplicaDoesNotCountWithoutItsChainHash) {
   start_sequencers();
   EXPECT_FALSE(wait_for_election());
   sends_positions = true;
-  EXPECT_TRUE(wait_for_election());
-}
-
-class SecondVersionRebootTest : public RebootTest {
- protected:
-  SecondVersionRebootTest() : RebootTest(kThirdClusterVersion - 1) {}
-};
-
-// Release 0.2.0 sends no ForwardedPosition.
-TEST_F(SecondVersionRebootTest, ReplicaCountsWithoutItsChainHash) {
-  stop_sequencers();
-  for (ServerId id(5); id.value <= 6; ++id) replace_storage(id, make_replicas(Epoch(1)));
-  sends_positions = false;
-  start_sequencers();
   EXPECT_TRUE(wait_for_election());
 }
 

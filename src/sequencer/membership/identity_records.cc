@@ -96,7 +96,6 @@ void IdentityRecorder::append_first_updates(const Catalog& catalog, EventLoop& l
 void IdentityRecorder::append_updates(const ReplicatedState& state,
                                       const raft::Replicator& replicator, EventLoop& loop,
                                       std::vector<MetadataUpdate>& updates) {
-  if (state.catalog->cluster_version < kThirdClusterVersion) return;
   if (!std::exchange(has_log_id_, true) && !read_log_id(state)) {
     updates.push_back(make_log_id_update(loop, false));
   }

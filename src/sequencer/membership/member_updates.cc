@@ -12,7 +12,6 @@ std::vector<MetadataUpdate> plan_drained_votes(const Catalog& catalog,
                                                const std::vector<ServerId>& voters,
                                                const PendingMetadata& metadata) {
   std::vector<MetadataUpdate> updates;
-  if (catalog.cluster_version < kThirdClusterVersion) return updates;
   bool has_draining_member = false;
   for (const ServerDescriptor& server : catalog.topology.servers) {
     if (!server.is_sequencer) continue;

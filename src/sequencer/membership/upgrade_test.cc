@@ -1,4 +1,5 @@
-// A rolling upgrade from cluster version 1 to 2, in the simulator.
+// A rolling upgrade from cluster version 3 to 4, and the raise of earlier versions, in the
+// simulator.
 #include <gmock/gmock.h>
 
 #include "rpc/version_messages.h"
@@ -13,7 +14,7 @@ class UpgradeTest : public testing::Test {
  protected:
   UpgradeTest() {
     for (const ServerDescriptor& server : cluster.catalog->topology.servers) {
-      announce_version(server.id, 1);
+      announce_version(server.id, 3);
     }
     cluster.wait_for_leader();
   }
@@ -61,12 +62,12 @@ class UpgradeTest : public testing::Test {
         cluster_version = catalog->cluster_version;
       }
     }
-    EXPECT_EQ(entry_version, 2U);
+    EXPECT_EQ(entry_version, 4U);
   }
 
   static constexpr ServerId kFirstGateway{4};
   static constexpr ServerId kLastServer{8};
-  TestCluster cluster{{}, {}, 1, kFirstClusterVersion};
+  TestCluster cluster{{}, {}, 1, kThirdClusterVersion};
   std::int64_t last_seq = 0;
 };
 
@@ -75,12 +76,12 @@ class UpgradeOrderTest : public UpgradeTest, public testing::WithParamInterface<
 TEST_P(UpgradeOrderTest, VersionRisesWithTheLastServer) {
   const ServerId last_upgraded(GetParam());
   for (ServerId id(1); id <= kLastServer; ++id) {
-    if (id != last_upgraded) replace_build(id, 2);
-    ASSERT_EQ(cluster.fetch_status().cluster_version, 1U);
+    if (id != last_upgraded) replace_build(id, 4);
+    ASSERT_EQ(cluster.fetch_status().cluster_version, 3U);
   }
-  replace_build(last_upgraded, 2);
-  EXPECT_EQ(cluster.fetch_status().cluster_version, 2U);
-  EXPECT_EQ(cluster.get_gateway().catalog.cluster_version, 2U);
+  replace_build(last_upgraded, 4);
+  EXPECT_EQ(cluster.fetch_status().cluster_version, 4U);
+  EXPECT_EQ(cluster.get_gateway().catalog.cluster_version, 4U);
   cluster.run_for(1s);
   EXPECT_EQ(cluster.get_storage().node_ids, make_id_range(last_seq));
   expect_gated_entries(ServerId(1));
@@ -97,21 +98,40 @@ TEST_F(UpgradeTest, OldGatewayCanDecodeTheCatalogOfEpochZero) {
     cluster.simulator.get_server(id).set_initial_catalog(std::make_shared<Catalog>(configured));
     replace_build(id, kNewestClusterVersion);
   }
-  replace_build(ServerId(kFirstGateway.value + 1), 1);
+  replace_build(ServerId(kFirstGateway.value + 1), 3);
   ASSERT_EQ(cluster.gateways[1]->first_epoch, Epoch());
-  EXPECT_EQ(cluster.gateways[1]->first_cluster_version, 1U);
+  EXPECT_EQ(cluster.gateways[1]->first_cluster_version, 3U);
 }
 
 TEST_F(UpgradeTest, ServerThatIsDownOrRolledBackPreventsTheRaise) {
-  for (ServerId id(1); id < kLastServer; ++id) replace_build(id, 2);
+  for (ServerId id(1); id < kLastServer; ++id) replace_build(id, 4);
   cluster.simulator.get_server(kLastServer).kill_process();
   ingest_event();
-  replace_build(ServerId(6), 1);
-  replace_build(kLastServer, 2);
-  EXPECT_EQ(cluster.fetch_status().cluster_version, 1U);
   replace_build(ServerId(6), 3);
-  EXPECT_EQ(cluster.fetch_status().cluster_version, 2U);
+  replace_build(kLastServer, 4);
+  EXPECT_EQ(cluster.fetch_status().cluster_version, 3U);
+  replace_build(ServerId(6), 5);
+  EXPECT_EQ(cluster.fetch_status().cluster_version, 4U);
 }
+
+class StoredVersionTest : public testing::TestWithParam<ClusterVersion> {};
+
+TEST_P(StoredVersionTest, RisesBeforeAnyReplyWhileAServerIsDown) {
+  TestCluster cluster({}, {}, 1, GetParam());
+  cluster.cut_power(ServerId(8));
+  FakeGateway& gateway = cluster.get_gateway();
+  ASSERT_TRUE(cluster.run_until([&] { return cluster.find_leader().has_value(); }));
+  ASSERT_EQ(gateway.catalog.cluster_version, GetParam());
+  gateway.send_message(*cluster.find_leader(), FreshnessProbe{.probe_id = 1});
+  const SubmitReply reply = cluster.submit_events(1, 1);
+  ASSERT_EQ(get_error_code(reply), std::nullopt);
+  cluster.run_for(3s);
+  EXPECT_EQ(gateway.catalog.cluster_version, kThirdClusterVersion);
+  EXPECT_GT(reply.epoch, gateway.catalog.version);
+  EXPECT_GE(gateway.probe_replies.at(1).committed_epoch, gateway.catalog.version);
+}
+
+INSTANTIATE_TEST_SUITE_P(EachVersion, StoredVersionTest, testing::Values(1U, 2U));
 
 }  // namespace
 }  // namespace epochgraph

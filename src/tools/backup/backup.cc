@@ -7,7 +7,6 @@
 #include "tools/backup/backup_directory.h"
 #include "tools/backup/backup_shards.h"
 #include "tools/backup/backup_snapshot.h"
-#include "tools/backup/backup_sources.h"
 #include "tools/json_document.h"
 #include "tools/parallel_tasks.h"
 #include "tools/progress_bar.h"
@@ -116,23 +115,13 @@ ExportResult export_partitions(const BackupOptions& options, Epoch epoch,
   return result;
 }
 
-// Returns a manifest without files.
-BackupManifest fetch_snapshot_with_sources(ApiClient& client, Duration retry_duration) {
-  const bool includes_sources =
-      fetch_cluster_version(client, retry_duration) >= kThirdClusterVersion;
-  std::vector<SavedSource> definitions;
-  if (!includes_sources) definitions = fetch_sources(client, retry_duration);
-  BackupManifest manifest = fetch_closed_snapshot(client, retry_duration, includes_sources);
-  if (!includes_sources) manifest.sources = std::move(definitions);
-  return manifest;
-}
-
 BackupResult copy_newest_epoch(const BackupOptions& options, ApiClient& client,
                                const std::vector<PartitionId>& partitions) {
   const Duration retry_duration = options.retry_seconds * 1s;
   // Before the states of the streams, whose download may outlast the retention period.
   BackupLease lease(options.client, fetch_restore_status(client, retry_duration).epoch, partitions);
-  BackupManifest manifest = fetch_snapshot_with_sources(client, retry_duration);
+  BackupManifest manifest =
+      fetch_closed_snapshot(client, retry_duration, /*includes_sources=*/true);
   const ExportResult result = export_partitions(options, manifest.epoch, partitions, lease);
   for (const WrittenFile& file : result.files) manifest.add_file(file);
   write_backup_manifest(options.directory, manifest);
@@ -144,10 +133,11 @@ BackupResult copy_newest_epoch(const BackupOptions& options, ApiClient& client,
 Epoch prepare_sharded_backup(const BackupOptions& options) {
   const Duration retry_duration = options.retry_seconds * 1s;
   ApiClient client(options.client);
-  fetch_restore_status(client, retry_duration);
+  check_cluster_is_supported(client, retry_duration);
   const BackupDirectory directory(options.directory);
   directory.remove_unfinished_files();
-  const BackupManifest manifest = fetch_snapshot_with_sources(client, retry_duration);
+  const BackupManifest manifest =
+      fetch_closed_snapshot(client, retry_duration, /*includes_sources=*/true);
   write_backup_snapshot(options.directory, manifest);
   directory.remove_lock_file();
   return manifest.epoch;
@@ -155,6 +145,7 @@ Epoch prepare_sharded_backup(const BackupOptions& options) {
 
 ExportResult export_shard(const BackupOptions& options, Epoch epoch) {
   ApiClient client(options.client);
+  check_cluster_is_supported(client, options.retry_seconds * 1s);
   const std::vector<PartitionId> partitions = fetch_partitions(options, client);
   const FileDescriptor lock_file =
       lock_shard_directory(options.directory, epoch, options.shard, partitions);
@@ -169,6 +160,7 @@ ExportResult export_shard(const BackupOptions& options, Epoch epoch) {
 
 BackupResult create_backup(const BackupOptions& options) {
   ApiClient client(options.client);
+  check_cluster_is_supported(client, options.retry_seconds * 1s);
   const std::vector<PartitionId> partitions = fetch_partitions(options, client);
   const BackupDirectory directory(options.directory);
 

@@ -68,11 +68,14 @@ RestoreStatus fetch_restore_status(ApiClient& client, Duration retry_duration) {
 }
 
 // A gateway answers /v1/status from its own view, which after a restart has the first version.
-ClusterVersion fetch_cluster_version(ApiClient& client, Duration retry_duration) {
+ClusterVersion fetch_cluster_version(ApiClient& client, Duration retry_duration,
+                                     std::optional<Epoch> known_epoch) {
   ThreadRuntime& runtime = get_thread_runtime();
   for (const MonotonicTime deadline = runtime.get_time() + retry_duration;;
        runtime.sleep_for(kRetryDelay)) {
-    const Epoch committed_epoch = fetch_restore_status(client, retry_duration).epoch;
+    const Epoch committed_epoch =
+        known_epoch ? *known_epoch : fetch_restore_status(client, retry_duration).epoch;
+    known_epoch.reset();
     const JsonDocument status(
         get_or_throw(client.send_with_retries({"GET", "/v1/status"}, retry_duration)));
     const Epoch status_epoch(status["committed_epoch"].get_uint64().value());
@@ -84,6 +87,16 @@ ClusterVersion fetch_cluster_version(ApiClient& client, Duration retry_duration)
                   committed_epoch);
     }
   }
+}
+
+void check_cluster_is_supported(ApiClient& client, Duration retry_duration,
+                                std::optional<Epoch> known_epoch) {
+  const ClusterVersion version = fetch_cluster_version(client, retry_duration, known_epoch);
+  if (version >= kThirdClusterVersion) return;
+  throw_error(ErrorCode::kInvalidRequest,
+              "this command needs cluster version {}, but the cluster has version {}; upgrade all "
+              "its nodes, or use the command of its release",
+              kThirdClusterVersion, version);
 }
 
 BackupManifest fetch_closed_snapshot(ApiClient& client, Duration retry_duration,

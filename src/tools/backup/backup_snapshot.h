@@ -11,11 +11,15 @@
 namespace epochgraph {
 
 RestoreStatus fetch_restore_status(ApiClient& client, Duration retry_duration);
-// At least the version that was committed before the call.
-ClusterVersion fetch_cluster_version(ApiClient& client, Duration retry_duration);
+// At least the version that was committed before the call, or at `known_epoch` if that is given.
+ClusterVersion fetch_cluster_version(ApiClient& client, Duration retry_duration,
+                                     std::optional<Epoch> known_epoch = std::nullopt);
+// Fails below cluster version 3, where a node may run a release before 0.2.1.
+void check_cluster_is_supported(ApiClient& client, Duration retry_duration,
+                                std::optional<Epoch> known_epoch = std::nullopt);
 
 // Returns the epoch that is newest now, once it is closed, with its schema and the states of its
-// streams, and no files. Fails during a restore. `includes_sources` needs cluster version 3.
+// streams, and no files. Fails during a restore.
 BackupManifest fetch_closed_snapshot(ApiClient& client, Duration retry_duration,
                                      bool includes_sources);
 

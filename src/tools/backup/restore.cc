@@ -61,6 +61,7 @@ class Restore {
   // Returns a closed epoch that has the whole backup.
   Epoch run_steps() {
     const RestoreStatus status = fetch_restore_status(client_, retry_duration_);
+    check_cluster_is_supported(client_, retry_duration_, status.epoch);
     if (options_.shard.count > 1) require_fourth_version("--shard-count");
     if (manifest_.uses_fourth_version_features()) require_fourth_version("this backup");
     const bool is_resumed = has_own_record(status);
@@ -235,11 +236,6 @@ class Restore {
       const RestoreStatus status = fetch_restore_status(client_, retry_duration_);
       // A concurrent run with this backup may have restored streams since the last status.
       if (has_own_record(status)) return false;
-      // A gateway of 0.2.0 refuses `is_unverified`, which has no effect without a record. With one,
-      // the request has to wait for the verification.
-      if (!is_verified && reply.get_error().message.find("binary format") != std::string::npos) {
-        return !status.record && begin_restore(true);
-      }
     }
     get_or_throw(reply);
     return true;

@@ -1,6 +1,5 @@
 """Several `restore` commands that overlap on one cluster."""
 
-import io
 import json
 import shutil
 import subprocess
@@ -182,40 +181,6 @@ def test_repeated_and_concurrent_cancellations_remove_only_their_runs(start_clus
     with ThreadPoolExecutor() as executor:
         list(executor.map(cancel_run, range(10, 13)))
     client.append_events([{"op": "noop"}])
-
-
-class SecondReleaseHandler(CancellationHandler):
-    """Like a gateway of 0.2.0, refuses `is_unverified`, which follows the schema's JSON."""
-
-    def do_PUT(self) -> None:
-        body = self.rfile.read(int(self.headers["Content-Length"]))
-        if self.path == "/v1/restore" and body.endswith(b"\x01"):
-            message = "the body is not in the binary format of this route"
-            reply = json.dumps({"error": {"code": "INVALID_REQUEST", "message": message}}).encode()
-            self.send_response(400)
-            self.send_header("Content-Length", str(len(reply)))
-            self.end_headers()
-            self.wfile.write(reply)
-            return
-        socket_file, self.rfile = self.rfile, io.BytesIO(body)
-        self.forward_request()
-        self.rfile = socket_file
-
-
-def test_only_a_verified_backup_replaces_a_restore_on_the_second_release(
-    start_cluster, backups: Path
-) -> None:
-    client = start_cluster(**LAYOUT).create_client()
-    begin_unverified_restore(client, b"epochgraph-restore-a")
-    with HoldingProxy(client.address, "/v1/restore") as proxy:
-        proxy.server.RequestHandlerClass = SecondReleaseHandler
-        proxy.drop_held_replies()
-        arguments = ["restore", "--url", proxy.url, "--from"]
-        assert run_command(*arguments, backups / "damaged", check=False).returncode == 1
-        client.connection.request("GET", "/v1/restore")
-        assert b"epochgraph-restore-a" in client.connection.getresponse().read()
-        run_command(*arguments, backups / "intact")
-    assert client.fetch_rows(COUNT_QUERY) == [[2]]
 
 
 def test_run_succeeds_while_another_completion_is_uncommitted(start_cluster, backups: Path) -> None:

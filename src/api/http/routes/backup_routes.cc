@@ -84,13 +84,6 @@ void handle_streams(Gateway& gateway, RouteCall& call, HttpResponder responder) 
     return get_or_throw(decode_binary_body<StreamStateCursor>(call.request.body));
   });
   if (!cursor) return responder.send_error(cursor.get_error());
-  // A gateway that has just started may not know the cluster version yet.
-  if (cursor->last_source_key.value &&
-      gateway.get_catalog()->cluster_version < kThirdClusterVersion) {
-    return responder.send_error(make_error(ErrorCode::kUnavailable,
-                                           "the metadata of sources needs cluster version {}",
-                                           kThirdClusterVersion));
-  }
   gateway.export_streams(*std::move(cursor), *timeout,
                          [responder = std::move(responder)](Result<StreamStatePage> page) mutable {
                            if (!page) return responder.send_error(page.get_error());

@@ -61,16 +61,13 @@ std::string format_nodes(const Catalog& catalog, const MetadataTable& metadata) 
     writer.end_array();
   };
   writer.begin_object().write_key("rebalancing").write_bool(topology.is_rebalancing);
-  // Gateways of earlier cluster versions refuse the parameter if_version.
-  if (catalog.cluster_version >= kThirdClusterVersion)
-    writer.write_key("version").write_unsigned(catalog.version.value);
+  writer.write_key("version").write_unsigned(catalog.version.value);
   writer.write_key("nodes").begin_array();
   for (const ServerDescriptor& server : topology.servers) {
     writer.begin_object().write_key("id").write_string(server.name);
     write_server_fields(writer, server);
     writer.write_key("draining").write_bool(server.is_draining);
-    if (server.is_sequencer && server.is_draining &&
-        catalog.cluster_version >= kThirdClusterVersion) {
+    if (server.is_sequencer && server.is_draining) {
       writer.write_key("voting").write_bool(!metadata.find_value(make_drained_vote_key(server.id)));
     }
     write_partitions("partitions", replicas[server.id]);

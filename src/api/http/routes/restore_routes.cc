@@ -71,7 +71,7 @@ std::optional<std::string> find_run_key(const EpochTimeline& timeline, std::stri
   return entries.begin()->first;
 }
 
-// A leader of 0.2.0 does not check this itself.
+// The leader checks this only for a command that sets the restore's record, not for a run's key.
 Status check_cluster_is_empty(const EpochTimeline& timeline, const RestoreRequest& request,
                               const Schema& backup_schema) {
   const auto refuse = [](std::string_view cause) {

@@ -1,6 +1,5 @@
-"""A new backup, and a cluster or a command of an earlier release."""
+"""This build's commands, and a cluster of an earlier version."""
 
-import io
 import json
 from pathlib import Path
 
@@ -9,16 +8,17 @@ import pytest
 from cluster.backup.test_backup import COUNT_QUERY, load_star_graph
 from harness.cluster import run_command
 from harness.commands import start_command
-from harness.events import delete_node, upsert_node
+from harness.events import delete_node
 from harness.holding_proxy import ForwardingHandler, HoldingProxy
 
 LAYOUT = {"partitions": 1, "replicas": 1, "sequencers": 1, "gateways": 1}
-VERSION_3_PREFIX = b"\x80\x00\x03"
 NOOP = {"op": "noop"}
 
 
-class OlderClusterHandler(ForwardingHandler):
-    """Like 0.2.0, has cluster version 2, no bulk loads and no stream states of version 3."""
+class ThirdVersionHandler(ForwardingHandler):
+    """Like 0.2.1, has cluster version 3 and no bulk loads."""
+
+    cluster_version = 3
 
     def send_json(self, status: int, value: dict) -> None:
         body = json.dumps(value).encode()
@@ -40,17 +40,14 @@ class OlderClusterHandler(ForwardingHandler):
 
     def do_GET(self) -> None:
         if self.path == "/v1/status":
-            return self.send_json(200, {"cluster_version": 2, "committed_epoch": 2**53})
+            return self.send_json(
+                200, {"cluster_version": self.cluster_version, "committed_epoch": 2**53}
+            )
         self.forward_request()
 
-    def do_POST(self) -> None:
-        body = self.rfile.read(int(self.headers["Content-Length"]))
-        if self.path == "/v1/restore/positions" and VERSION_3_PREFIX in body:
-            error = {"code": "INVALID_REQUEST", "message": "the data has format version 3"}
-            return self.send_json(400, {"error": error})
-        socket_file, self.rfile = self.rfile, io.BytesIO(body)
-        self.forward_request()
-        self.rfile = socket_file
+
+class SecondVersionHandler(ThirdVersionHandler):
+    cluster_version = 2
 
 
 @pytest.fixture
@@ -63,15 +60,22 @@ def backup_directory(start_cluster, tmp_path: Path) -> Path:
     return tmp_path / "backup"
 
 
-def test_checksums_are_omitted_below_version_3(start_cluster, backup_directory: Path) -> None:
-    target = start_cluster(**LAYOUT)
-    proxy = HoldingProxy(target.get_nodes("gateway")[0]["http"], "no held target")
-    proxy.server.RequestHandlerClass = OlderClusterHandler
+def test_commands_refuse_version_2(start_cluster, backup_directory: Path) -> None:
+    client = start_cluster(**LAYOUT).create_client()
+    output_directory = backup_directory.with_name("output")
+    proxy = HoldingProxy(client.address, "no held target")
+    proxy.server.RequestHandlerClass = SecondVersionHandler
     with proxy:
-        run_command("restore", "--url", proxy.url, "--from", backup_directory)
-    client = target.create_client()
-    assert client.post_events("s", [NOOP] * 1000, 1).body["skipped_count"] == 1000
-    assert client.post_events("s", [upsert_node(("A", 1))], 500).status == 409
+        for arguments in (
+            ["backup", "--to", output_directory],
+            ["backup", "prepare", "--to", output_directory],
+            ["restore", "--from", backup_directory],
+            ["source", "delete", "orders"],
+        ):
+            result = run_command(*arguments, "--url", proxy.url, check=False)
+            assert result.returncode == 1 and "the cluster has version 2" in result.stderr
+    assert not output_directory.exists()
+    client.append_events([NOOP])
 
 
 def test_manifest_with_checksums_has_version_2(backup_directory: Path) -> None:
@@ -84,7 +88,7 @@ def test_restore_that_began_in_the_log_resumes_there(start_cluster, tmp_path: Pa
     run_command("backup", "--url", source.get_url(), "--to", tmp_path / "backup")
     client, arguments = target.create_client(), ["restore", "--from", tmp_path / "backup", "--url"]
     proxy = HoldingProxy(client.address, "/v1/restore/records", 0)
-    proxy.server.RequestHandlerClass = OlderClusterHandler
+    proxy.server.RequestHandlerClass = ThirdVersionHandler
     with proxy, start_command(*arguments, proxy.url) as restore:
         try:
             proxy.wait_for_held_reply()
@@ -108,7 +112,7 @@ def test_feature_of_version_4_is_refused_below_it(start_cluster, tmp_path, featu
     arguments += ["--shard-count", 2, "--shard-index", 0] if feature == "shards" else []
     client = target.create_client()
     proxy = HoldingProxy(client.address, "no held target")
-    proxy.server.RequestHandlerClass = OlderClusterHandler
+    proxy.server.RequestHandlerClass = ThirdVersionHandler
     with proxy:
         result = run_command(*arguments, "--url", proxy.url, check=False)
     assert result.returncode == 1 and "needs cluster version 4" in result.stderr
