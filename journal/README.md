@@ -123,6 +123,7 @@ figures are those of the commits that they describe; [docs/](../docs) has the cu
 - [Splitting the pipeline, and the queries that lose to PostgreSQL](design/pipeline-split.md)
 - [The planner's rules and their thresholds](design/planner-rules.md)
 - [Where the production profile spends CPU and memory](design/production-profile-costs.md)
+- [Server cores at peak load](design/cores-at-peak.md)
 - [Quantified path patterns](design/quantified-paths.md)
 - [A recovery refuses whatever its files do not prove](design/recovery-rule.md)
 - [A repeated event is skipped only if it was compared](design/replay-rule.md)

@@ -128,7 +128,7 @@ A sample has at least 8,000 elements and at least 1/512 of the nodes with their 
 within 34 minutes. The hash does not depend on the layout of blocks, on sweeps or on the progress of a split.
 
 Replicas may differ in their indexes, so each checks its own against its nodes and edges: the property indexes, and the keys,
-ranges, totals and indexes of [long lists](#long-lists). Every 4 s it checks the next 20,000 elements or 1/512 of the partition,
+ranges, totals and indexes of [long lists](#long-lists). Every 4 s it checks its share of 60,000 elements per server or 1/512 of the partition,
 whichever is more. On a mismatch the node stops with `the memory of partition N is damaged`. Its next start rebuilds the indexes.
 
 Each node record has a 21-bit checksum of its id's text and its latest properties, except for the bytes of strings above 256 bytes.
@@ -277,8 +277,8 @@ Limits:
 
 ## Scrubbing
 
-Running storage nodes and sequencers reread their logs, checkpoints and snapshots from the disk: one log segment or 4 MiB every 250 ms.
-The pause between passes is four times their duration, and at least 30 s. A node that finds a damaged or missing file logs an error,
+Running storage nodes and sequencers reread their logs, checkpoints and snapshots from the disk, in steps of one log segment or 4 MiB, 250 ms apart. A step reads 1 MiB every 15 ms.
+The pause between passes is 1 s per step less those 15 ms intervals, and at least 30 s. A node that finds a damaged or missing file logs an error,
 counts it in `storage_corrupt_files_total` or `sequencer_corrupt_files_total`, and writes checkpoints or a snapshot from memory.
 A damaged log segment leaves the disk once the horizon has passed it, normally after `retention_ms`.
 
