@@ -16,35 +16,77 @@ std::uint64_t hash_key(const DistinctKey& key) {
   return mix_bits(key.low + key.high * kGoldenRatioBits);
 }
 
-std::size_t get_shard_index(const DistinctKey& key) { return hash_key(key) >> (64 - kShardBits); }
+std::size_t get_shard_index(std::uint64_t hash) { return hash >> (64 - kShardBits); }
 
 }  // namespace
 
+inline std::size_t KeyMultiset::Shard::find_slot(const DistinctKey& key, std::uint64_t hash) const {
+  const std::size_t mask = slots.size() - 1;
+  std::size_t index = hash & mask;
+  while (slots[index].count != 0 && slots[index].key != key) index = (index + 1) & mask;
+  return index;
+}
+
+// Moves later keys of the same run back, so that deletes leave no markers.
+void KeyMultiset::Shard::free_slot(std::size_t index) {
+  const std::size_t mask = slots.size() - 1;
+  for (std::size_t next = (index + 1) & mask; slots[next].count != 0; next = (next + 1) & mask) {
+    if (((next - hash_key(slots[next].key)) & mask) < ((next - index) & mask)) continue;
+    slots[index] = slots[next];
+    index = next;
+  }
+  slots[index].count = 0;
+  --key_count;
+}
+
+void KeyMultiset::Shard::double_slots() {
+  for (const Slot& slot : std::exchange(slots, std::vector<Slot>(2 * slots.size()))) {
+    if (slot.count != 0) slots[find_slot(slot.key, hash_key(slot.key))] = slot;
+  }
+}
+
+void KeyMultiset::create_shards() {
+  shards_.resize(1 << kShardBits);
+  slot_count_ = shards_.size() * shards_[0].slots.size();
+}
+
 std::int64_t KeyMultiset::get_count(const DistinctKey& key) const {
   if (shards_.empty()) return 0;
-  const Shard& shard = shards_[get_shard_index(key)];
-  const auto entry = shard.find(key);
-  return entry != shard.end() ? entry->second : 0;
+  const std::uint64_t hash = hash_key(key);
+  const Shard& shard = shards_[get_shard_index(hash)];
+  return shard.slots[shard.find_slot(key, hash)].count;
 }
 
 void KeyMultiset::change_count(const DistinctKey& key, std::int64_t difference) {
-  if (shards_.empty()) shards_.resize(1 << kShardBits);
-  Shard& shard = shards_[get_shard_index(key)];
-  const auto [entry, is_new] = shard.try_emplace(key, 0);
-  const std::int64_t count = entry->second + difference;
+  if (difference == 0) return;
+  if (shards_.empty()) create_shards();
+  const std::uint64_t hash = hash_key(key);
+  Shard& shard = shards_[get_shard_index(hash)];
+  const std::size_t index = shard.find_slot(key, hash);
+  const std::int64_t count = shard.slots[index].count + difference;
   GRAPH_CHECK(std::in_range<std::uint32_t>(count), "a distinct key has {} rows", count);
-  entry->second = static_cast<std::uint32_t>(count);
-  if (is_new) slot_count_ = std::max(slot_count_, std::bit_ceil(++distinct_count_ * 8 / 7));
-  if (count > 0) return;
-  shard.erase(entry);
-  --distinct_count_;
+  shard.slots[index] = {key, static_cast<std::uint32_t>(count)};
+  if (count == 0) {
+    shard.free_slot(index);
+    --distinct_count_;
+  } else if (count == difference) {
+    ++distinct_count_;
+    if (4 * ++shard.key_count <= 3 * shard.slots.size()) return;
+    slot_count_ += shard.slots.size();
+    shard.double_slots();
+  }
 }
 
 void KeyMultiset::change_counts(std::span<const DistinctKey> keys, std::int64_t difference) {
   if (keys.empty()) return;
-  shards_.resize(1 << kShardBits);
+  if (shards_.empty()) create_shards();
   for (std::size_t index = 0; index < keys.size() + kPrefetchDistance; ++index) {
-    if (index < keys.size()) shards_[get_shard_index(keys[index])].prefetch(keys[index]);
+    if (index < keys.size()) {
+      const std::uint64_t hash = hash_key(keys[index]);
+      const std::vector<Slot>& slots = shards_[get_shard_index(hash)].slots;
+      prefetch_bytes(&slots[hash & (slots.size() - 1)], 1);
+      prefetch_bytes(&slots[(hash + 3) & (slots.size() - 1)], 1);
+    }
     if (index >= kPrefetchDistance) change_count(keys[index - kPrefetchDistance], difference);
   }
 }

@@ -1,8 +1,6 @@
 // The number of rows of each DistinctKey. It has many hash tables, so that no rehash takes long.
 #pragma once
 
-#include <absl/container/flat_hash_map.h>
-
 #include <span>
 #include <vector>
 
@@ -15,7 +13,7 @@ class KeyMultiset {
   // Of one update of a multiset that does not fit in the cache.
   static constexpr WorkBudget kUpdateCost = 3;
   // Just after a table has doubled.
-  static constexpr std::size_t kMaxBytesPerKey = 40;
+  static constexpr std::size_t kMaxBytesPerKey = 43;
 
   std::size_t get_distinct_count() const { return distinct_count_; }
   std::int64_t get_count(const DistinctKey& key) const;
@@ -23,15 +21,28 @@ class KeyMultiset {
   void change_count(const DistinctKey& key, std::int64_t difference);
   // As change_count for each of `keys`, with overlapping cache misses.
   void change_counts(std::span<const DistinctKey> keys, std::int64_t difference);
-  std::size_t get_byte_count() const { return slot_count_ * (sizeof(Shard::value_type) + 1); }
+  std::size_t get_byte_count() const { return slot_count_ * sizeof(Slot); }
 
  private:
-  using Shard = absl::flat_hash_map<DistinctKey, std::uint32_t>;
+  struct Slot {
+    DistinctKey key;
+    std::uint32_t count;  // 0 if the slot is free.
+  };
+  // Linear probing needs one cache line per update, whose address the hash alone determines.
+  struct Shard {
+    // The index of the slot with `key`, or of the free one for it.
+    std::size_t find_slot(const DistinctKey& key, std::uint64_t hash) const;
+    void free_slot(std::size_t index);
+    void double_slots();
+
+    std::vector<Slot> slots = std::vector<Slot>(4);
+    std::size_t key_count = 0;
+  };
+
+  void create_shards();
 
   std::vector<Shard> shards_;  // Empty before the first update.
   std::size_t distinct_count_ = 0;
-  // Estimated from the greatest `distinct_count_`, since the tables' own sizes are not
-  // deterministic.
   std::size_t slot_count_ = 0;
 };
 
