@@ -58,7 +58,7 @@ class CountStep {
       return;
     }
     count_.phase = can_have_window() ? kSliding : kScanning;
-    if (options_.property) return;
+    if (options_.property || options_.condition != nullptr) return;
     // The RepeatIndex looks up each neighbor that has a row after the window.
     const bool prefers_window = count_.phase == kSliding && read_.window.range.max != kMaxCell;
     if (prefers_window) {
@@ -89,7 +89,7 @@ class CountStep {
 
   // Returns false if a limit is exceeded.
   bool find_excluded_rows() {
-    KeyCollector collector(read_.get_layout(), options_.property, read_.state.catalog->id_hash_key,
+    KeyCollector collector(read_.get_layout(), options_.property, options_.condition, read_.state.catalog->id_hash_key,
                            count_.excluded_keys);
     WorkBudget budget = kMaxExclusionWork;
     std::vector<EdgeKey>& rows = count_.excluded_rows;
@@ -178,7 +178,7 @@ void Snapshot::advance_distinct_count(const EdgeScan& scan, const DistinctOption
     ascending.batch = nullptr;
     ascending.is_descending = ascending.includes_merge_copies = false;
     const CellFilter window = EdgeScanner(*store_, *state_, *record, ascending).get_time_filter();
-    const DistinctRead read{*store_, *state_, *record, *list, ascending, options.property, window};
+    const DistinctRead read{*store_, *state_, *record, *list, ascending, options.property, window, options.condition};
     CountStep(read, options, count, budget).run_step();
   }
   if (count.phase != kCounting) return;

@@ -21,6 +21,7 @@ struct DistinctOptions {
   std::span<const EdgeExclusion> exclusions;
   // A scan fails once it holds more keys.
   std::size_t max_key_count = SIZE_MAX;
+  const EdgeCondition* condition = nullptr;
 };
 
 // The progress of Snapshot::advance_distinct_count. It stays exact while later epochs are applied

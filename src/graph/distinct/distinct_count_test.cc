@@ -30,7 +30,12 @@ struct Feature {
   std::optional<TimestampMs> min_age_ms;
   std::vector<PropertyFilter> filters;
   std::optional<PropertyId> property;
+  bool has_condition = false;
 };
+
+bool passes_condition(const EdgeView& edge) {
+  return edge.get_property(kAmount).get_float() > 150 || edge.get_property(kDevice).text.ends_with('1');
+}
 
 // One count, which may stay suspended while epochs are applied.
 struct Read {
@@ -40,8 +45,9 @@ struct Read {
             .time_offset_ms = time_offset_ms};
   }
   void advance_count(WorkBudget budget) {
+    const EdgeCondition condition{"key", passes_condition};
     const WorkBudget initial_work = thread_charged_work;
-    partition->get_snapshot(epoch)->advance_distinct_count(make_scan(), {property, exclusions},
+    partition->get_snapshot(epoch)->advance_distinct_count(make_scan(), {property, exclusions, SIZE_MAX, has_condition ? &condition : nullptr},
                                                            count, budget);
     work += thread_charged_work - initial_work;
   }
@@ -52,6 +58,7 @@ struct Read {
   std::size_t count_by_scan() const {
     std::set<std::string> values;
     const auto add_edge = [&](const EdgeView& edge) {
+      if (has_condition && !passes_condition(edge)) return true;
       const bool is_excluded = std::ranges::any_of(exclusions, [&](const EdgeExclusion& excluded) {
         return excluded.neighbor.value_or(edge.get_neighbor()) == edge.get_neighbor() &&
                (excluded.id.is_null() || excluded.id == edge.get_id());
@@ -73,6 +80,7 @@ struct Read {
   Epoch epoch;
   std::vector<PropertyFilter> filters;
   std::optional<PropertyId> property;
+  bool has_condition = false;
   std::vector<EdgeExclusion> exclusions;
   std::int64_t time_offset_ms = 0;
   DistinctCount count;
@@ -145,7 +153,7 @@ class DistinctCountTest : public testing::Test {
   }
 
   static Read make_read(const Partition& partition, Epoch epoch, const Feature& feature) {
-    Read read{&partition, epoch, feature.filters, feature.property};
+    Read read{&partition, epoch, feature.filters, feature.property, feature.has_condition};
     const auto make_bound = [&](std::optional<TimestampMs> age_ms) {
       const TimestampMs timestamp = partition.get_snapshot(epoch)->get_timestamp();
       return age_ms ? Scalar::make_timestamp(timestamp - *age_ms) : Scalar();
@@ -225,6 +233,8 @@ void DistinctCountTest::check_changing_hub(EdgeIds ids) {
       {.max_age_ms = 90'000, .min_age_ms = 0},
       {.max_age_ms = 60'000, .min_age_ms = 57'000},
       {.min_age_ms = 40'000},
+      {.max_age_ms = 90'000, .has_condition = true},
+      {.property = kAmount, .has_condition = true},
       {.filters = {is_declined_}},
       {.max_age_ms = 80'000, .filters = {{kDevice, {}, false, devices, true}, is_declined_}},
       {.max_age_ms = 70'000, .min_age_ms = 0, .property = kDevice},

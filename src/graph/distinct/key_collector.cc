@@ -7,6 +7,12 @@
 
 namespace epochgraph::graph_internal {
 
+namespace {
+
+constexpr WorkBudget kConditionCost = 5;
+
+}  // namespace
+
 DistinctKey KeyCollector::make_value_key(std::size_t column, std::int64_t value,
                                          WorkBudget& budget) const {
   const ScalarType type = layout_.column_types[column];
@@ -27,6 +33,10 @@ DistinctKey KeyCollector::make_value_key(std::size_t column, std::int64_t value,
 }
 
 void KeyCollector::add_row(const EdgeRowView& row, WorkBudget& budget) {
+  if (condition_ != nullptr) {
+    charge_work(budget, kConditionCost);
+    if (!condition_->accepts_edge(EdgeView(row))) return;
+  }
   if (!property_) return keys_.push_back(DistinctKey::from_node(EdgeView(row).get_neighbor()));
   const std::size_t column = layout_.get_column(*property_);
   if (const Cell cell = row.get_cell(column); !cell.is_null)
@@ -35,6 +45,14 @@ void KeyCollector::add_row(const EdgeRowView& row, WorkBudget& budget) {
 
 void KeyCollector::add_rows(const EdgeBlock& block, const RowSelection& selection,
                             WorkBudget& budget) {
+  if (condition_ != nullptr) {
+    EdgeRowView row{.layout = &layout_, .block = &block};
+    for (const std::uint8_t index : selection.get_indexes()) {
+      row.index = index;
+      add_row(row, budget);
+    }
+    return;
+  }
   charge_work(budget, static_cast<WorkBudget>(selection.count) / 2);
   std::array<DistinctKey, kMaxBlockRowCount> keys;
   DistinctKey* end = keys.data();

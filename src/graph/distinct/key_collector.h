@@ -1,11 +1,27 @@
 // Reads what a distinct count compares, a neighbor or a property, from rows of one list.
 #pragma once
 
+#include <absl/functional/function_ref.h>
+
 #include <cstdint>
 #include <optional>
 #include <vector>
 
 #include "graph/adjacency/edge_block.h"
+
+namespace epochgraph {
+
+class EdgeView;
+
+// A filter of edges that the caller evaluates.
+struct EdgeCondition {
+  // Not empty. Conditions with equal keys accept the same edges, at any epoch.
+  std::string_view key;
+  // May throw ErrorException.
+  absl::FunctionRef<bool(const EdgeView&)> accepts_edge;
+};
+
+}  // namespace epochgraph
 
 namespace epochgraph::graph_internal {
 
@@ -30,9 +46,10 @@ using DistinctKeys = std::vector<DistinctKey>;
 class KeyCollector {
  public:
   // Appends to `keys` the non-null values of `property`, or the neighbors if it is nullopt.
+  // `condition` may be null.
   KeyCollector(const RowLayout& layout, std::optional<PropertyId> property,
-               const IdHashKey& hash_key, DistinctKeys& keys)
-      : layout_(layout), property_(property), hash_key_(hash_key), keys_(keys) {}
+               const EdgeCondition* condition, const IdHashKey& hash_key, DistinctKeys& keys)
+      : layout_(layout), property_(property), condition_(condition), hash_key_(hash_key), keys_(keys) {}
 
   void add_row(const EdgeRowView& row, WorkBudget& budget);
   void add_rows(const EdgeBlock& block, const RowSelection& selection, WorkBudget& budget);
@@ -43,6 +60,7 @@ class KeyCollector {
 
   const RowLayout& layout_;
   const std::optional<PropertyId> property_;
+  const EdgeCondition* const condition_;
   const IdHashKey& hash_key_;
   DistinctKeys& keys_;
 };

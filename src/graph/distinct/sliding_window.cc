@@ -38,6 +38,20 @@ bool is_retained(const DistinctRead& read, Epoch epoch, const CellRange& window)
   return epoch >= horizon.epoch && (!ttl || window.min >= ttl->range.min);
 }
 
+bool passes_condition(const DistinctRead& read, const RowChange& change, WorkBudget& budget) {
+  constexpr WorkBudget kEvaluationCost = 15;
+  charge_work(budget, kEvaluationCost);
+  EdgeRow row;
+  change.decode_row(row);
+  return read.condition->accepts_edge(EdgeView(EdgeRowView{.layout = &read.get_layout(), .cells = row}));
+}
+
+std::unique_ptr<RowChange> copy_row(const EdgeRowView& view) {
+  EdgeRow row(view.layout->get_column_count());
+  for (std::size_t column = 0; column < row.size(); ++column) row[column] = view.get_cell(column);
+  return std::make_unique<RowChange>(RowChange::make_change(kBeforeAll, false, row, *view.layout));
+}
+
 }  // namespace
 
 auto SlidingWindow::count_keys(const Request& request, WorkBudget& budget, std::uint64_t& result)
@@ -56,7 +70,10 @@ auto SlidingWindow::count_keys(const Request& request, WorkBudget& budget, std::
   }
   if (std::exchange(is_moving_, true)) clear_multiset();
   const std::size_t initial_byte_count = get_byte_count();
-  const Outcome outcome = move_to_read(request, budget);
+  // A condition may fail for a row that this read does not see, so only a scan reports an error.
+  const Result<Outcome> moved = catch_error([&] { return move_to_read(request, budget); });
+  if (!moved) abandon_window();
+  const Outcome outcome = moved ? *moved : Outcome::kFailed;
   if (outcome == Outcome::kCounted) {
     multiset_.change_counts(request.excluded_keys, -1);
     result = multiset_.get_distinct_count();
@@ -115,7 +132,7 @@ void SlidingWindow::clear_multiset() {
 void SlidingWindow::abandon_window() {
   clear_multiset();
   phase_ = Phase::kAbandoned;
-  changes_.clear();
+  trim_changes(kNever);
   update_byte_count();
 }
 
@@ -200,7 +217,7 @@ bool SlidingWindow::roll_forward(const Request& request, WorkBudget& budget) {
       charge_work(budget, KeyMultiset::kUpdateCost);
       const bool is_in_window = change->time == kNoTime ? read.window.accepts_null
                                                         : current_->window.contains(change->time);
-      if (is_in_window && !scanned_neighbors.contains(change->neighbor))
+      if (is_in_window && !scanned_neighbors.contains(change->neighbor) && (!change->row || passes_condition(read, *change->row, budget)))
         update_count(change->key, change->difference);
     }
   };
@@ -273,14 +290,19 @@ void SlidingWindow::save_version(const DistinctRead& read) {
     const Version& oldest = history_.front();
     while (updates_.size() > update_count_ - oldest.update_count) updates_.pop_front();
     changes_start_ = std::max(changes_start_, oldest.end);
-    while (!changes_.empty() && changes_.front().position < oldest.end) changes_.pop_front();
+    trim_changes(oldest.end);
     const std::size_t size = history_.size() + updates_.size() + changes_.size() - later_count;
     if (size <= max_size && oldest.epoch >= read.store.epochs.front().epoch) return;
   }
 }
 
+void SlidingWindow::trim_changes(UndoPosition start) {
+  for (; !changes_.empty() && changes_.front().position < start; changes_.pop_front())
+    change_byte_count_ -= changes_.front().measure_bytes();
+}
+
 void SlidingWindow::update_byte_count() {
-  byte_count_.store(multiset_.get_byte_count() + changes_.size() * sizeof(Change) +
+  byte_count_.store(multiset_.get_byte_count() + change_byte_count_ +
                         history_.size() * sizeof(Version) + updates_.size() * sizeof(Update),
                     std::memory_order_relaxed);
 }
@@ -297,22 +319,22 @@ void SlidingWindow::record_change(Store& store, const NodeRecord& record,
   const auto make_change = [&](const EdgeRowView* view, int difference) -> std::optional<Change> {
     if (view == nullptr || !scanner.matches_row(*view, budget)) return std::nullopt;
     keys_.clear();
-    KeyCollector(layout, shape_.get_property(), store.catalog->id_hash_key, keys_)
+    KeyCollector(layout, shape_.get_property(), nullptr, store.catalog->id_hash_key, keys_)
         .add_row(*view, budget);
     if (keys_.empty()) return std::nullopt;
     const Cell time = layout.time_column != 0 ? view->get_cell(layout.time_column) : Cell{};
     return Change{store.log.advance_clock(), time.is_null ? kNoTime : time.value, keys_[0],
-                  DistinctKey::from_node(EdgeView(*view).get_neighbor()), difference};
+                  DistinctKey::from_node(EdgeView(*view).get_neighbor()), difference, shape_.has_condition() ? copy_row(*view) : nullptr};
   };
-  const std::optional<Change> removal = make_change(old_row, -1);
-  const std::optional<Change> insert = make_change(row, 1);
+  std::optional<Change> removal = make_change(old_row, -1);
+  std::optional<Change> insert = make_change(row, 1);
   keys_.clear();
-  if (removal && insert && removal->time == insert->time && removal->key == insert->key) return;
-  if (removal) changes_.push_back(*removal);
-  if (insert) changes_.push_back(*insert);
+  if (removal && insert && removal->time == insert->time && removal->key == insert->key && !shape_.has_condition()) return;
+  for (std::optional<Change>* change : {&removal, &insert}) {
+    if (*change) change_byte_count_ += changes_.emplace_back(std::move(**change)).measure_bytes();
+  }
   // No version below the horizon can be moved.
-  while (!changes_.empty() && changes_.front().position < store.epochs.front().end)
-    changes_.pop_front();
+  trim_changes(store.epochs.front().end);
   update_byte_count();
 }
 

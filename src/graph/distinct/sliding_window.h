@@ -11,6 +11,7 @@
 
 #include "graph/distinct/key_multiset.h"
 #include "graph/distinct/window_shape.h"
+#include "graph/partials/row_change_log.h"
 
 namespace epochgraph::graph_internal {
 
@@ -52,6 +53,12 @@ class SlidingWindow {
     DistinctKey key;
     DistinctKey neighbor;
     std::int32_t difference;
+    // Set if the shape has a condition, which only a read can evaluate.
+    std::unique_ptr<RowChange> row;
+
+    std::size_t measure_bytes() const {
+      return sizeof(Change) + (row ? sizeof(RowChange) + row->encoded_row.size() : 0);
+    }
   };
   struct Update {
     DistinctKey key;
@@ -89,6 +96,7 @@ class SlidingWindow {
   void commit_keys(std::int32_t difference, WorkBudget& budget);
   // Appends `current_` to the history, and trims that.
   void save_version(const DistinctRead& read);
+  void trim_changes(UndoPosition start);
   void update_byte_count();
 
   const WindowShape shape_;
@@ -103,6 +111,7 @@ class SlidingWindow {
   std::vector<PendingScan> pending_scans_;
   // Of rows of any time that pass the filter, by position. A delete of a neighbor is none.
   std::deque<Change> changes_;
+  std::size_t change_byte_count_ = 0;
   UndoPosition changes_start_ = kBeforeAll;  // The changes before it are trimmed.
   std::deque<Version> history_;
   std::deque<Update> updates_;  // Since the first version of `history_`.

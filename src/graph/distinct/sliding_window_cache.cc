@@ -91,7 +91,7 @@ auto SlidingWindowCache::find_window(const DistinctRead& read) const -> Match {
 void SlidingWindowCache::add_window(const DistinctRead& read) const {
   // The writer tests rows with the catalog of the applied epoch.
   if (read.store.epochs.back().catalog != read.store.catalog ||
-      count_filter_bytes(read.scan) > kMaxFilterBytes) {
+      count_filter_bytes(read.scan) + read.get_condition_key().size() > kMaxFilterBytes) {
     return;
   }
   const std::scoped_lock lock(mutex_);

@@ -26,7 +26,7 @@ bool are_filters_equal(const PropertyFilter& left, const PropertyFilter& right) 
 
 bool DistinctRead::collect_keys(EdgeScanner& scanner, EdgeKey& position, WorkBudget& budget,
                                 DistinctKeys& keys) const {
-  KeyCollector collector(get_layout(), property, state.catalog->id_hash_key, keys);
+  KeyCollector collector(get_layout(), property, condition, state.catalog->id_hash_key, keys);
   scanner.set_key_collector(collector);
   const WorkBudget initial_budget = std::clamp<WorkBudget>(budget, 1, kMaxCollectionWork);
   WorkBudget step_budget = initial_budget;
@@ -48,7 +48,7 @@ bool WindowShape::supports_read(const DistinctRead& read) {
 }
 
 WindowShape::WindowShape(const DistinctRead& read)
-    : property_(read.property), accepts_null_time_(read.window.accepts_null) {
+    : property_(read.property), accepts_null_time_(read.window.accepts_null), condition_key_(read.get_condition_key()) {
   for (PropertyFilter filter : read.scan.filters) {
     if (is_time_filter(read, filter)) continue;
     filter.range.lower = copy_scalar(filter.range.lower);
@@ -67,7 +67,7 @@ Scalar WindowShape::copy_scalar(const Scalar& value) {
 }
 
 bool WindowShape::matches_read(const DistinctRead& read) const {
-  if (read.property != property_ || read.window.accepts_null != accepts_null_time_) return false;
+  if (read.property != property_ || read.window.accepts_null != accepts_null_time_ || read.get_condition_key() != condition_key_) return false;
   auto expected = filters_.begin();
   for (const PropertyFilter& filter : read.scan.filters) {
     if (is_time_filter(read, filter)) continue;

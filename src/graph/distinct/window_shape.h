@@ -12,6 +12,7 @@ namespace epochgraph::graph_internal {
 // One step of a distinct count. The references are valid during that step.
 struct DistinctRead {
   const RowLayout& get_layout() const { return store.layouts[scan.list.edge_type.value]; }
+  std::string_view get_condition_key() const { return condition != nullptr ? condition->key : ""; }
   // As EdgeScanner::scan_tree, but appends the key of each row to `keys`.
   bool collect_keys(EdgeScanner& scanner, EdgeKey& position, WorkBudget& budget,
                     DistinctKeys& keys) const;
@@ -23,6 +24,7 @@ struct DistinctRead {
   const EdgeScan& scan;
   std::optional<PropertyId> property;  // As for KeyCollector.
   CellFilter window;                   // EdgeScanner::get_time_filter.
+  const EdgeCondition* condition;      // May be null.
 };
 
 class WindowShape {
@@ -39,12 +41,14 @@ class WindowShape {
   // It has no filter of the time property.
   const EdgeScan& get_scan() const { return scan_; }
   std::optional<PropertyId> get_property() const { return property_; }
+  bool has_condition() const { return !condition_key_.empty(); }
 
  private:
   Scalar copy_scalar(const Scalar& value);
 
   const std::optional<PropertyId> property_;
   const bool accepts_null_time_;
+  const std::string condition_key_;
   std::deque<std::string> strings_;
   std::deque<std::vector<Scalar>> string_sets_;
   std::vector<PropertyFilter> filters_;

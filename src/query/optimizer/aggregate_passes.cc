@@ -3,7 +3,10 @@
 #include <algorithm>
 #include <map>
 
+#include "query/optimizer/edge_fold_planner.h"
 #include "query/optimizer/sink_pushdown.h"
+#include "query/plan/edge_condition.h"
+#include "query/plan/plan_hash.h"
 #include "query/planner/field_resolution.h"
 #include "query/subrequest/scan_prefilter.h"
 
@@ -81,17 +84,21 @@ class PassPlanner {
         })) {
       return;
     }
+    const auto is_plain_distinct_pass = [](const Pass& pass) { return pass.counts_neighbors && pass.ranges.empty(); };
     // Any edge creates its group, even if it satisfies no condition or its property is null.
     if (!group_.keys.empty() && std::ranges::none_of(passes_, [](const Pass& pass) {
           return pass.ranges.empty() && pass.distinct_property.empty();
         })) {
       passes_.emplace_back();
     }
+    if (!conditions_.empty() && !std::ranges::all_of(passes_, is_plain_distinct_pass)) return;
     for (auto& [filter, range] : id_exclusions_) {
       filter->predicate = make_literal(Value::make_bool(true));
       expand_.ranges.push_back(std::move(range));
     }
+    const std::vector<FieldLoad> original_loads = expand_.loads;
     replace_loads();
+    if (!conditions_.empty()) add_condition(original_loads);
     if (group_.counts_neighbors && id_seek_) add_sole_match_test();
     replace_lists();
     for (Operator& entry : operators) {
@@ -168,9 +175,47 @@ class PassPlanner {
     return true;
   }
 
+  bool try_add_edge_filter(FilterOperator& filter) {
+    std::set<Slot> slots;
+    collect_slots(filter.predicate, slots);
+    const auto is_input = [&](Slot slot) {
+      const auto load = std::ranges::find(expand_.loads, slot, &FieldLoad::slot);
+      return load != expand_.loads.end() ? load->kind == Kind::kProperty
+                                         : !edge_slots_.contains(slot) && !assignments_.contains(slot);
+    };
+    conditions_.push_back(&filter);
+    return is_enabled(PlannerRule::kConditionCounting) && is_independent(filter.predicate, {}) &&
+           is_deterministic(filter.predicate) && std::ranges::all_of(slots, is_input);
+  }
+
+  // Moves `conditions_` into the expansion, which then also keeps the loads that they read.
+  void add_condition(const std::vector<FieldLoad>& original_loads) {
+    PlanExpression predicate = make_operation(Opcode::kAnd);
+    for (FilterOperator* filter : conditions_)
+      predicate.operands.push_back(std::exchange(filter->predicate, make_literal(Value::make_bool(true))));
+    if (conditions_.size() == 1) predicate = PlanExpression(predicate.operands[0]);
+    std::set<Slot> slots;
+    collect_slots(predicate, slots);
+    std::string description;
+    ByteWriter writer(description);
+    encode_expression(writer, predicate);
+    for (const FieldLoad& load : original_loads) {
+      if (slots.erase(load.slot) == 0) continue;
+      expand_.loads.push_back(load);
+      encode_values(writer, load.slot, load.name);
+    }
+    PlanExpression key = make_operation(Opcode::kList);
+    using DigestWords = std::array<std::int64_t, sizeof(PlanFingerprint) / sizeof(std::int64_t)>;
+    for (const std::int64_t word : std::bit_cast<DigestWords>(compute_digest(description)))
+      key.operands.push_back(make_int_literal(word));
+    for (const Slot slot : slots) key.operands.push_back(make_slot_reference(slot));
+    expand_.ranges.push_back(make_edge_condition(std::move(predicate), std::move(key)));
+    expand_.has_global_ranges = false;
+  }
+
   bool try_add_operator(Operator& entry) {
     if (auto* filter = std::get_if<FilterOperator>(&entry.action))
-      return is_independent(filter->predicate, edge_slots_) || try_add_id_exclusion(*filter);
+      return is_independent(filter->predicate, edge_slots_) || try_add_id_exclusion(*filter) || try_add_edge_filter(*filter);
     for (const auto& [slot, expression] : std::get<AssignOperator>(entry.action).assignments) {
       if (!is_independent(expression, edge_slots_)) edge_slots_.insert(slot);
       assignments_[slot] = &resolve_value(expression);
@@ -366,6 +411,7 @@ class PassPlanner {
   std::optional<std::size_t> id_seek_;
   std::vector<AssignOperator*> bypasses_;
   std::vector<std::pair<FilterOperator*, RangePredicate>> id_exclusions_;
+  std::vector<FilterOperator*> conditions_;  // The other filters that read the edge.
   std::vector<Pass> passes_;
   std::vector<Column> columns_;  // One per aggregate.
 };

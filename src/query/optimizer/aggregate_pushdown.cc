@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "query/optimizer/aggregate_passes.h"
+#include "query/optimizer/distinct_branch.h"
 #include "query/optimizer/sink_pushdown.h"
 
 namespace epochgraph {
@@ -63,6 +64,7 @@ bool needs_only_totals(const Stage& stage, const ExpandOperator& expand,
          std::ranges::all_of(group->aggregates, [&](const AggregateColumn& column) {
            if (column.function <= AggregateFunction::kCount) return true;
            const auto load = std::ranges::find(expand.loads, column.argument, &FieldLoad::slot);
+           if (load == expand.loads.end()) return true;  // Another branch supplies it.
            const FieldAccess& field = list.load_fields[load - expand.loads.begin()];
            return field.kind == Kind::kAbsent ||
                   (column.function <= AggregateFunction::kAvg &&
@@ -75,6 +77,7 @@ bool needs_only_totals(const Stage& stage, const ExpandOperator& expand,
 void push_down_aggregates(QueryPlan& plan, Stage& stage, const PlannerRuleSet& disabled_rules) {
   mark_counting_expansions(plan, stage);
   plan_aggregate_passes(plan, stage, disabled_rules);
+  plan_distinct_branch(plan, stage, disabled_rules);
   if (contains_rule(disabled_rules, PlannerRule::kEdgeTotals)) return;
   for (Operator& entry : stage.operators) {
     auto* expand = std::get_if<ExpandOperator>(&entry.action);

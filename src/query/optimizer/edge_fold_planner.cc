@@ -23,26 +23,6 @@ bool is_unstable_call(const PlanExpression& call) {
          (name.ends_with(".truncate") && call.operands.size() < 2);
 }
 
-// True if the value depends only on the slots that `expression` reads.
-bool is_deterministic(const PlanExpression& expression) {
-  const bool may_be_zone_map = expression.opcode == Opcode::kMap && expression.keys.size() < 2;
-  return expression.opcode < Opcode::kSeeded && !may_be_zone_map &&
-         !contains_map(expression.literal) &&
-         (expression.function == nullptr || !is_unstable_call(expression)) &&
-         std::ranges::all_of(expression.operands, is_deterministic);
-}
-
-// Adds the slots that `expression` reads and does not bind itself.
-void collect_slots(const PlanExpression& expression, std::set<Slot>& slots) {
-  for (const PlanExpression& operand : expression.operands) collect_slots(operand, slots);
-  if (expression.opcode == Opcode::kSlot || expression.opcode == Opcode::kConditionalConstant) {
-    slots.insert(expression.slot);
-  } else {
-    slots.erase(expression.slot);
-    slots.erase(expression.accumulator);
-  }
-}
-
 // True if `expression` probably differs in every epoch, so that stored aggregates would be useless.
 bool reads_exact_time(const PlanExpression& expression) {
   if (expression.function != nullptr) {
@@ -187,6 +167,24 @@ bool can_fold_expansion(const ExpandOperator& expand) {
 }
 
 }  // namespace
+
+bool is_deterministic(const PlanExpression& expression) {
+  const bool may_be_zone_map = expression.opcode == Opcode::kMap && expression.keys.size() < 2;
+  return expression.opcode < Opcode::kSeeded && !may_be_zone_map &&
+         !contains_map(expression.literal) &&
+         (expression.function == nullptr || !is_unstable_call(expression)) &&
+         std::ranges::all_of(expression.operands, is_deterministic);
+}
+
+void collect_slots(const PlanExpression& expression, std::set<Slot>& slots) {
+  for (const PlanExpression& operand : expression.operands) collect_slots(operand, slots);
+  if (expression.opcode == Opcode::kSlot || expression.opcode == Opcode::kConditionalConstant) {
+    slots.insert(expression.slot);
+  } else {
+    slots.erase(expression.slot);
+    slots.erase(expression.accumulator);
+  }
+}
 
 bool contains_map(const Value& value) {
   return value.is_map() ||

@@ -4,6 +4,8 @@
 #include <bit>
 
 #include "graph/distinct/distinct_count.h"
+#include "query/optimizer/edge_fold_planner.h"
+#include "query/plan/edge_condition.h"
 #include "query/subrequest/graph_reader.h"
 
 namespace epochgraph {
@@ -16,6 +18,8 @@ constexpr std::size_t kMaxKeyCount = 1 << 24;
 // A count that cannot be suspended does the same after this work.
 constexpr WorkBudget kMaxIndivisibleWork = 400'000;
 constexpr WorkBudget kMaxSoleMatchWork = 2000;
+// Each step of a count encodes the key.
+constexpr std::size_t kMaxConditionKeyBytes = 16 << 10;
 
 }  // namespace
 
@@ -29,6 +33,16 @@ struct GraphReader::SuspendedCount {
   std::vector<ExcludedEdge> excluded_edges;
   DistinctCount count;
 };
+
+bool GraphReader::scan_distinct_list(const ExpandOperator& expand, const AdjacencyAccess& list, EdgeScan& scan,
+                          const Snapshot& snapshot, ScanCursor& cursor, RowVisitor visitor) {
+  const PlanExpression* predicate = find_edge_condition(expand);
+  return scan_list(expand, list, scan, snapshot, cursor, [&](std::uint64_t row_count) {
+    return predicate == nullptr || convert_to_truth(evaluator_.evaluate_root(*predicate)) == true
+               ? visitor(row_count)
+               : context_.charge_work(kRowCost);
+  });
+}
 
 bool GraphReader::has_sole_match(EdgeScan scan, const Snapshot& snapshot) {
   if (snapshot.get_catalog()->is_split(scan.node)) return false;
@@ -58,7 +72,7 @@ std::optional<std::vector<EdgeExclusion>> GraphReader::list_exclusions(const Edg
   return exclusions;
 }
 
-std::optional<std::uint64_t> GraphReader::count_distinct(const AdjacencyAccess& list,
+std::optional<std::uint64_t> GraphReader::count_distinct(const ExpandOperator& expand, const AdjacencyAccess& list,
                                                          const EdgeScan& scan,
                                                          const Snapshot& snapshot,
                                                          ScanCursor& cursor, WorkBudget& budget) {
@@ -77,12 +91,23 @@ std::optional<std::uint64_t> GraphReader::count_distinct(const AdjacencyAccess& 
       .max_key_count = std::min(settings.scale_threshold(settings.scale_threshold(kMaxKeyCount)),
                                 static_cast<std::size_t>(settings.max_memory_bytes) /
                                     graph_internal::KeyMultiset::kMaxBytesPerKey)};
-  if (const auto field = std::ranges::find(list.load_fields, Kind::kProperty, &FieldAccess::kind);
-      field != list.load_fields.end()) {
+  // The loads of a condition follow that of the count.
+  const auto field = std::ranges::find_if(list.load_fields, [](const FieldAccess& load) { return load.kind != Kind::kAbsent; });
+  if (field->kind == Kind::kProperty) {
     // Unlike their neighbors, the values of the fragments are not disjoint.
     if (snapshot.get_catalog()->is_split(scan.node)) return std::nullopt;
     options.property = field->property;
   }
+
+  const PlanExpression* predicate = find_edge_condition(expand);
+  const auto accepts_edge = [&](const EdgeView& edge) {
+    load_edge_fields(expand, list, scan, edge);
+    return convert_to_truth(evaluator_.evaluate_root(*predicate)) == true;
+  };
+  if (predicate != nullptr && (bounds_.back().get_byte_size() > kMaxConditionKeyBytes || contains_map(bounds_.back()))) return std::nullopt;
+  const std::string condition_key = predicate != nullptr ? encode_to_string(bounds_.back()) : "";
+  const EdgeCondition condition{condition_key, accepts_edge};
+  if (predicate != nullptr) options.condition = &condition;
 
   std::shared_ptr<SuspendedCount> suspended = std::exchange(suspended_count_, nullptr);
   const auto is_same_edge = [](const ExcludedEdge& left, const ExcludedEdge& right) {
@@ -100,7 +125,13 @@ std::optional<std::uint64_t> GraphReader::count_distinct(const AdjacencyAccess& 
   const bool can_suspend = continues_count || !is_resumed;
   const WorkBudget max_work = can_suspend ? budget : settings.scale_threshold(kMaxIndivisibleWork);
   WorkBudget remaining_work = max_work;
-  snapshot.advance_distinct_count(scan, options, count, remaining_work);
+  try {
+    snapshot.advance_distinct_count(scan, options, count, remaining_work);
+  } catch (const ErrorException& exception) {
+    // The condition may have failed for an excluded edge. Otherwise a row raises the error again.
+    if (exception.get_error().code != ErrorCode::kEvaluationError) throw;
+    return std::nullopt;
+  }
   budget -= max_work - remaining_work;
   context_.edge_count += count.scanned_row_count - initial_row_count;
   if (count.is_done() || !can_suspend) return count.result;
