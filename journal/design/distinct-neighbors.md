@@ -53,6 +53,8 @@ one passes all rows of that one. The limit of 16 now applies to each time, and a
 
 ## Left open
 
+[Sliding windows](sliding-distinct-counts.md) later took these cases.
+
 - A window with an upper bound scans if over 128 neighbours have later rows, as 1% of future times cause on a hub. That
   count is a two-dimensional range query.
 - Lists of small `int` ids, which are not in time order, and filters on other properties scan too.

@@ -201,6 +201,8 @@ void ReplicaSet::append_samples(MetricSamples& samples) const {
     append_sample("graph_used_bytes", "Memory used by nodes and edges.",
                   statistics.graph_used_bytes);
     append_sample("version_bytes", "Memory of old versions.", statistics.version_bytes);
+    append_sample("sliding_window_bytes", "Memory of the sliding windows of distinct counts.",
+                  statistics.sliding_window_bytes);
     append_sample("index_bytes", "Memory of property indexes.", statistics.index_bytes);
     append_sample("suppressed_events_total", "Upserts that named a suppressed node.",
                   statistics.suppressed_event_count, MetricType::kCounter);

@@ -32,10 +32,15 @@ std::vector<Spelling> list_spellings() {
        hub + "RETURN count(DISTINCT p.amount), count(DISTINCT p.fee), count(DISTINCT p.status), "
              "count(DISTINCT c), count(DISTINCT CASE WHEN p.declined THEN p.at END), sum(p.amount)",
        false},
-      {kConditionCounting, hub + "AND (p.declined IS NULL OR p.amount % 2 = 0) AND p.id <> 8 AND toUpper(p.status) <> 'HELD' RETURN count(DISTINCT c)"},
-      {kConditionCounting, hub + "AND p.amount > p.fee RETURN count(DISTINCT p.fee), count(DISTINCT c)", false},
-      {kDistinctBranch, hub + "AND p.amount % 2 = 0 RETURN m.id, count(*), count(DISTINCT c), avg(p.amount / 100.0), max(m.id)"},
-      {kDistinctBranch, "MATCH (:Card {id: 'c3'})-[:PAID {id: 6}]->()<-[p:PAID]-(c) RETURN max(p.status), count(DISTINCT c)"},
+      {kConditionCounting, hub + "AND (p.declined IS NULL OR p.amount % 2 = 0) AND p.id <> 8 AND "
+                                 "toUpper(p.status) <> 'HELD' RETURN count(DISTINCT c)"},
+      {kConditionCounting,
+       hub + "AND p.amount > p.fee RETURN count(DISTINCT p.fee), count(DISTINCT c)", false},
+      {kDistinctBranch, hub + "AND p.amount % 2 = 0 RETURN m.id, count(*), count(DISTINCT c), "
+                              "avg(p.amount / 100.0), max(m.id)"},
+      {kDistinctBranch,
+       "MATCH (:Card {id: 'c3'})-[:PAID {id: 6}]->()<-[p:PAID]-(c) RETURN max(p.status), "
+       "count(DISTINCT c)"},
       {kOptionalCounting,
        "MATCH (m:Merchant {id: 0}) OPTIONAL MATCH (m)<-[p:PAID]-(c) RETURN m.id, count(DISTINCT "
        "c), count(p), sum(p.amount)"},
@@ -92,7 +97,8 @@ TEST_P(DistinctCountTest, SimilarQueriesKeepTheirMeaning) {
            hub + "AND p.id = 3 RETURN m.id, count(DISTINCT p.amount)",
            hub + "AND p.id <> 8 AND 5000 / (p.id - 8) > 2 RETURN count(DISTINCT c)",
            hub + "RETURN count(DISTINCT p), sum(p.amount * 2)",
-           "UNWIND [2, 3, 2] AS n RETURN n, COUNT { " + hub + "AND p.amount % n = 0 RETURN DISTINCT c }",
+           "UNWIND [2, 3, 2] AS n RETURN n, COUNT { " + hub +
+               "AND p.amount % n = 0 RETURN DISTINCT c }",
            hub + "WITH DISTINCT p.status AS status RETURN count(*)",
            "RETURN COUNT { " + hub + "RETURN DISTINCT p.declined }",
            hub + "AND p.id < 9 WITH collect(DISTINCT p.status) AS all RETURN size(all), all",

@@ -89,8 +89,8 @@ class CountStep {
 
   // Returns false if a limit is exceeded.
   bool find_excluded_rows() {
-    KeyCollector collector(read_.get_layout(), options_.property, options_.condition, read_.state.catalog->id_hash_key,
-                           count_.excluded_keys);
+    KeyCollector collector(read_.get_layout(), options_.property, options_.condition,
+                           read_.state.catalog->id_hash_key, count_.excluded_keys);
     WorkBudget budget = kMaxExclusionWork;
     std::vector<EdgeKey>& rows = count_.excluded_rows;
     const auto add_edge = [&](const EdgeView& edge) {
@@ -178,7 +178,8 @@ void Snapshot::advance_distinct_count(const EdgeScan& scan, const DistinctOption
     ascending.batch = nullptr;
     ascending.is_descending = ascending.includes_merge_copies = false;
     const CellFilter window = EdgeScanner(*store_, *state_, *record, ascending).get_time_filter();
-    const DistinctRead read{*store_, *state_, *record, *list, ascending, options.property, window, options.condition};
+    const DistinctRead read{*store_,   *state_,          *record, *list,
+                            ascending, options.property, window,  options.condition};
     CountStep(read, options, count, budget).run_step();
   }
   if (count.phase != kCounting) return;

@@ -34,7 +34,8 @@ struct Feature {
 };
 
 bool passes_condition(const EdgeView& edge) {
-  return edge.get_property(kAmount).get_float() > 150 || edge.get_property(kDevice).text.ends_with('1');
+  return edge.get_property(kAmount).get_float() > 150 ||
+         edge.get_property(kDevice).text.ends_with('1');
 }
 
 // One count, which may stay suspended while epochs are applied.
@@ -47,8 +48,9 @@ struct Read {
   void advance_count(WorkBudget budget) {
     const EdgeCondition condition{"key", passes_condition};
     const WorkBudget initial_work = thread_charged_work;
-    partition->get_snapshot(epoch)->advance_distinct_count(make_scan(), {property, exclusions, SIZE_MAX, has_condition ? &condition : nullptr},
-                                                           count, budget);
+    partition->get_snapshot(epoch)->advance_distinct_count(
+        make_scan(), {property, exclusions, SIZE_MAX, has_condition ? &condition : nullptr}, count,
+        budget);
     work += thread_charged_work - initial_work;
   }
   void finish_count(WorkBudget step_budget = kLargeBudget) {

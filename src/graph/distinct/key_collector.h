@@ -49,7 +49,11 @@ class KeyCollector {
   // `condition` may be null.
   KeyCollector(const RowLayout& layout, std::optional<PropertyId> property,
                const EdgeCondition* condition, const IdHashKey& hash_key, DistinctKeys& keys)
-      : layout_(layout), property_(property), condition_(condition), hash_key_(hash_key), keys_(keys) {}
+      : layout_(layout),
+        property_(property),
+        condition_(condition),
+        hash_key_(hash_key),
+        keys_(keys) {}
 
   void add_row(const EdgeRowView& row, WorkBudget& budget);
   void add_rows(const EdgeBlock& block, const RowSelection& selection, WorkBudget& budget);

@@ -43,7 +43,8 @@ bool passes_condition(const DistinctRead& read, const RowChange& change, WorkBud
   charge_work(budget, kEvaluationCost);
   EdgeRow row;
   change.decode_row(row);
-  return read.condition->accepts_edge(EdgeView(EdgeRowView{.layout = &read.get_layout(), .cells = row}));
+  return read.condition->accepts_edge(
+      EdgeView(EdgeRowView{.layout = &read.get_layout(), .cells = row}));
 }
 
 std::unique_ptr<RowChange> copy_row(const EdgeRowView& view) {
@@ -217,7 +218,8 @@ bool SlidingWindow::roll_forward(const Request& request, WorkBudget& budget) {
       charge_work(budget, KeyMultiset::kUpdateCost);
       const bool is_in_window = change->time == kNoTime ? read.window.accepts_null
                                                         : current_->window.contains(change->time);
-      if (is_in_window && !scanned_neighbors.contains(change->neighbor) && (!change->row || passes_condition(read, *change->row, budget)))
+      if (is_in_window && !scanned_neighbors.contains(change->neighbor) &&
+          (!change->row || passes_condition(read, *change->row, budget)))
         update_count(change->key, change->difference);
     }
   };
@@ -323,13 +325,19 @@ void SlidingWindow::record_change(Store& store, const NodeRecord& record,
         .add_row(*view, budget);
     if (keys_.empty()) return std::nullopt;
     const Cell time = layout.time_column != 0 ? view->get_cell(layout.time_column) : Cell{};
-    return Change{store.log.advance_clock(), time.is_null ? kNoTime : time.value, keys_[0],
-                  DistinctKey::from_node(EdgeView(*view).get_neighbor()), difference, shape_.has_condition() ? copy_row(*view) : nullptr};
+    return Change{store.log.advance_clock(),
+                  time.is_null ? kNoTime : time.value,
+                  keys_[0],
+                  DistinctKey::from_node(EdgeView(*view).get_neighbor()),
+                  difference,
+                  shape_.has_condition() ? copy_row(*view) : nullptr};
   };
   std::optional<Change> removal = make_change(old_row, -1);
   std::optional<Change> insert = make_change(row, 1);
   keys_.clear();
-  if (removal && insert && removal->time == insert->time && removal->key == insert->key && !shape_.has_condition()) return;
+  if (removal && insert && removal->time == insert->time && removal->key == insert->key &&
+      !shape_.has_condition())
+    return;
   for (std::optional<Change>* change : {&removal, &insert}) {
     if (*change) change_byte_count_ += changes_.emplace_back(std::move(**change)).measure_bytes();
   }

@@ -34,6 +34,7 @@ std::size_t count_filter_bytes(const EdgeScan& scan) {
 // where that would be if it moved with the clock.
 bool has_close_bounds(const DistinctRead& read, const CellRange& bounds, TimestampMs timestamp) {
   constexpr double kMinToleranceMs = 1000;
+  constexpr double kMaxJitterMs = 10'000;  // Of a bound that follows the times of events.
   constexpr double kMaxToleranceMs = 12 * 3'600'000;
   constexpr double kLengthShare = 1.0 / 64;
   const auto subtract = [](std::int64_t left, std::int64_t right) {
@@ -41,13 +42,15 @@ bool has_close_bounds(const DistinctRead& read, const CellRange& bounds, Timesta
   };
   const CellRange& range = read.window.range;
   const double length_ms = subtract(std::min(range.max, read.state.timestamp), range.min);
-  const double tolerance_ms =
-      std::clamp(length_ms * kLengthShare, kMinToleranceMs, kMaxToleranceMs);
+  const double jitter_ms = std::clamp(length_ms * kLengthShare, kMinToleranceMs, kMaxJitterMs);
   const double elapsed_ms = subtract(read.state.timestamp, timestamp);
-  const auto is_close = [&](double shift_ms) {
-    return std::min(std::abs(shift_ms), std::abs(shift_ms - elapsed_ms)) <= tolerance_ms;
+  const auto is_close = [&](std::int64_t bound, std::int64_t previous_bound) {
+    const double age_ms = std::abs(subtract(read.state.timestamp, bound));
+    const double shift_ms = subtract(bound, previous_bound);
+    return std::min(std::abs(shift_ms), std::abs(shift_ms - elapsed_ms)) <=
+           std::clamp(age_ms * kLengthShare, jitter_ms, kMaxToleranceMs);
   };
-  return is_close(subtract(range.min, bounds.min)) && is_close(subtract(range.max, bounds.max));
+  return is_close(range.min, bounds.min) && is_close(range.max, bounds.max);
 }
 
 }  // namespace

@@ -48,7 +48,9 @@ bool WindowShape::supports_read(const DistinctRead& read) {
 }
 
 WindowShape::WindowShape(const DistinctRead& read)
-    : property_(read.property), accepts_null_time_(read.window.accepts_null), condition_key_(read.get_condition_key()) {
+    : property_(read.property),
+      accepts_null_time_(read.window.accepts_null),
+      condition_key_(read.get_condition_key()) {
   for (PropertyFilter filter : read.scan.filters) {
     if (is_time_filter(read, filter)) continue;
     filter.range.lower = copy_scalar(filter.range.lower);
@@ -67,7 +69,9 @@ Scalar WindowShape::copy_scalar(const Scalar& value) {
 }
 
 bool WindowShape::matches_read(const DistinctRead& read) const {
-  if (read.property != property_ || read.window.accepts_null != accepts_null_time_ || read.get_condition_key() != condition_key_) return false;
+  if (read.property != property_ || read.window.accepts_null != accepts_null_time_ ||
+      read.get_condition_key() != condition_key_)
+    return false;
   auto expected = filters_.begin();
   for (const PropertyFilter& filter : read.scan.filters) {
     if (is_time_filter(read, filter)) continue;

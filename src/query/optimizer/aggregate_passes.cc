@@ -84,7 +84,9 @@ class PassPlanner {
         })) {
       return;
     }
-    const auto is_plain_distinct_pass = [](const Pass& pass) { return pass.counts_neighbors && pass.ranges.empty(); };
+    const auto is_plain_distinct_pass = [](const Pass& pass) {
+      return pass.counts_neighbors && pass.ranges.empty();
+    };
     // Any edge creates its group, even if it satisfies no condition or its property is null.
     if (!group_.keys.empty() && std::ranges::none_of(passes_, [](const Pass& pass) {
           return pass.ranges.empty() && pass.distinct_property.empty();
@@ -180,8 +182,9 @@ class PassPlanner {
     collect_slots(filter.predicate, slots);
     const auto is_input = [&](Slot slot) {
       const auto load = std::ranges::find(expand_.loads, slot, &FieldLoad::slot);
-      return load != expand_.loads.end() ? load->kind == Kind::kProperty
-                                         : !edge_slots_.contains(slot) && !assignments_.contains(slot);
+      return load != expand_.loads.end()
+                 ? load->kind == Kind::kProperty
+                 : !edge_slots_.contains(slot) && !assignments_.contains(slot);
     };
     conditions_.push_back(&filter);
     return is_enabled(PlannerRule::kConditionCounting) && is_independent(filter.predicate, {}) &&
@@ -192,7 +195,8 @@ class PassPlanner {
   void add_condition(const std::vector<FieldLoad>& original_loads) {
     PlanExpression predicate = make_operation(Opcode::kAnd);
     for (FilterOperator* filter : conditions_)
-      predicate.operands.push_back(std::exchange(filter->predicate, make_literal(Value::make_bool(true))));
+      predicate.operands.push_back(
+          std::exchange(filter->predicate, make_literal(Value::make_bool(true))));
     if (conditions_.size() == 1) predicate = PlanExpression(predicate.operands[0]);
     std::set<Slot> slots;
     collect_slots(predicate, slots);
@@ -215,7 +219,8 @@ class PassPlanner {
 
   bool try_add_operator(Operator& entry) {
     if (auto* filter = std::get_if<FilterOperator>(&entry.action))
-      return is_independent(filter->predicate, edge_slots_) || try_add_id_exclusion(*filter) || try_add_edge_filter(*filter);
+      return is_independent(filter->predicate, edge_slots_) || try_add_id_exclusion(*filter) ||
+             try_add_edge_filter(*filter);
     for (const auto& [slot, expression] : std::get<AssignOperator>(entry.action).assignments) {
       if (!is_independent(expression, edge_slots_)) edge_slots_.insert(slot);
       assignments_[slot] = &resolve_value(expression);

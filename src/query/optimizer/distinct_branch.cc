@@ -33,13 +33,15 @@ void plan_distinct_branch(QueryPlan& plan, Stage& stage, const PlannerRuleSet& d
   if (!expand_index) return;
   Stage merged = stage;
   auto& merged_group = std::get<GroupSink>(merged.sink);
-  std::erase_if(merged_group.aggregates, [](const AggregateColumn& column) { return !column.is_distinct; });
+  std::erase_if(merged_group.aggregates,
+                [](const AggregateColumn& column) { return !column.is_distinct; });
   plan_aggregate_passes(plan, merged, disabled_rules);
   if (!std::get<ExpandOperator>(merged.operators[*expand_index].action).counts_edges) return;
 
   AssignOperator distinct_arguments;
   AssignOperator other_arguments;
-  const std::vector<AggregateColumn> counts = std::exchange(merged_group.aggregates, group->aggregates);
+  const std::vector<AggregateColumn> counts =
+      std::exchange(merged_group.aggregates, group->aggregates);
   auto count = counts.begin();
   for (AggregateColumn& column : merged_group.aggregates) {
     if (column.is_distinct) {
@@ -51,8 +53,9 @@ void plan_distinct_branch(QueryPlan& plan, Stage& stage, const PlannerRuleSet& d
     plan.slots.emplace_back();
     if (original == kNoSlot) column.function = AggregateFunction::kCount;
     distinct_arguments.assignments.push_back({column.argument, make_literal({})});
-    other_arguments.assignments.push_back(
-        {column.argument, original == kNoSlot ? make_int_literal(1) : make_slot_reference(original)});
+    other_arguments.assignments.push_back({column.argument, original == kNoSlot
+                                                                ? make_int_literal(1)
+                                                                : make_slot_reference(original)});
   }
 
   // Behind an expansion no row leaves its server, so only the expansion's live slots matter.
@@ -61,14 +64,17 @@ void plan_distinct_branch(QueryPlan& plan, Stage& stage, const PlannerRuleSet& d
     merged.row_slots.insert(merged.row_slots.end() - 1, stage.row_slots[*expand_index]);
   };
   const auto other_index = static_cast<std::uint32_t>(stage.operators.size() + 3);
-  const auto sink_index = static_cast<std::uint32_t>(other_index + stage.operators.size() - *expand_index + 1);
+  const auto sink_index =
+      static_cast<std::uint32_t>(other_index + stage.operators.size() - *expand_index + 1);
   const auto offset = static_cast<std::ptrdiff_t>(*expand_index);
   merged.operators.insert(merged.operators.begin() + offset,
                           {JumpOperator{other_index, make_literal(Value::make_bool(true)), true}});
-  merged.row_slots.insert(merged.row_slots.begin() + offset, std::vector(merged.row_slots[*expand_index]));
+  merged.row_slots.insert(merged.row_slots.begin() + offset,
+                          std::vector(merged.row_slots[*expand_index]));
   append_operator({std::move(distinct_arguments)});
   append_operator({JumpOperator{sink_index}});
-  for (const Operator& entry : std::span(stage.operators).subspan(*expand_index)) append_operator(entry);
+  for (const Operator& entry : std::span(stage.operators).subspan(*expand_index))
+    append_operator(entry);
   append_operator({std::move(other_arguments)});
   merged.global_slots.resize(*expand_index);
   merged.global_slots.resize(merged.row_slots.size(), stage.global_slots[*expand_index]);

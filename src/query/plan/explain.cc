@@ -98,7 +98,8 @@ class PlanPrinter {
   }
   std::string format_ranges(const std::vector<RangePredicate>& ranges) const {
     return join_formatted(ranges, [&](const RangePredicate& range) {
-      if (const PlanExpression* condition = find_edge_condition(range)) return format_expression(*condition);
+      if (const PlanExpression* condition = find_edge_condition(range))
+        return format_expression(*condition);
       if (range.kind == FieldAccess::Kind::kIsSoleMatch)
         return std::string("(counted if one row arrives)");
       return fmt::format("{} {} {}",
@@ -115,7 +116,8 @@ class PlanPrinter {
     }
     return join_formatted(lists, [&](const AdjacencyAccess& list) {
       const bool is_outgoing = list.key.direction == EdgeDirection::kOutgoing;
-      const bool loads_property = std::ranges::count(list.load_fields, FieldAccess::Kind::kNeighbor, &FieldAccess::kind) == 0;
+      const bool loads_property = std::ranges::count(list.load_fields, FieldAccess::Kind::kNeighbor,
+                                                     &FieldAccess::kind) == 0;
       return fmt::format("(:{}){}[:{}]{}(:{}){}", schema_.get_label(list.source_label).name,
                          is_outgoing ? "-" : "<-", schema_.get_edge_type(list.key.edge_type).name,
                          is_outgoing ? "->" : "-", schema_.get_label(list.key.neighbor_label).name,

@@ -107,7 +107,8 @@ class GraphReader {
   // These are in graph_reader_distinct.cc, for AdjacencyAccess::counts_neighbors. Without a result,
   // the count is suspended if `cursor` is kInDistinctCount, and otherwise the edges must become
   // rows.
-  std::optional<std::uint64_t> count_distinct(const ExpandOperator& expand, const AdjacencyAccess& list, const EdgeScan& scan,
+  std::optional<std::uint64_t> count_distinct(const ExpandOperator& expand,
+                                              const AdjacencyAccess& list, const EdgeScan& scan,
                                               const Snapshot& snapshot, ScanCursor& cursor,
                                               WorkBudget& budget);
   // As scan_list, for the edges that pass find_edge_condition(expand).

@@ -125,7 +125,8 @@ bool GraphReader::count_list(const ExpandOperator& expand, const AdjacencyAccess
       reports_early ? std::min(context_.budget, kFirstCountWork) : context_.budget, 1);
   WorkBudget budget = initial_budget;
   if (list.counts_neighbors) {
-    const std::optional<std::uint64_t> count = count_distinct(expand, list, scan, snapshot, cursor, budget);
+    const std::optional<std::uint64_t> count =
+        count_distinct(expand, list, scan, snapshot, cursor, budget);
     if (!count) {
       context_.deduct_recorded_work(initial_budget - budget);
       return cursor.state != kInDistinctCount &&

@@ -34,8 +34,9 @@ struct GraphReader::SuspendedCount {
   DistinctCount count;
 };
 
-bool GraphReader::scan_distinct_list(const ExpandOperator& expand, const AdjacencyAccess& list, EdgeScan& scan,
-                          const Snapshot& snapshot, ScanCursor& cursor, RowVisitor visitor) {
+bool GraphReader::scan_distinct_list(const ExpandOperator& expand, const AdjacencyAccess& list,
+                                     EdgeScan& scan, const Snapshot& snapshot, ScanCursor& cursor,
+                                     RowVisitor visitor) {
   const PlanExpression* predicate = find_edge_condition(expand);
   return scan_list(expand, list, scan, snapshot, cursor, [&](std::uint64_t row_count) {
     return predicate == nullptr || convert_to_truth(evaluator_.evaluate_root(*predicate)) == true
@@ -72,7 +73,8 @@ std::optional<std::vector<EdgeExclusion>> GraphReader::list_exclusions(const Edg
   return exclusions;
 }
 
-std::optional<std::uint64_t> GraphReader::count_distinct(const ExpandOperator& expand, const AdjacencyAccess& list,
+std::optional<std::uint64_t> GraphReader::count_distinct(const ExpandOperator& expand,
+                                                         const AdjacencyAccess& list,
                                                          const EdgeScan& scan,
                                                          const Snapshot& snapshot,
                                                          ScanCursor& cursor, WorkBudget& budget) {
@@ -92,7 +94,8 @@ std::optional<std::uint64_t> GraphReader::count_distinct(const ExpandOperator& e
                                 static_cast<std::size_t>(settings.max_memory_bytes) /
                                     graph_internal::KeyMultiset::kMaxBytesPerKey)};
   // The loads of a condition follow that of the count.
-  const auto field = std::ranges::find_if(list.load_fields, [](const FieldAccess& load) { return load.kind != Kind::kAbsent; });
+  const auto field = std::ranges::find_if(
+      list.load_fields, [](const FieldAccess& load) { return load.kind != Kind::kAbsent; });
   if (field->kind == Kind::kProperty) {
     // Unlike their neighbors, the values of the fragments are not disjoint.
     if (snapshot.get_catalog()->is_split(scan.node)) return std::nullopt;
@@ -104,7 +107,9 @@ std::optional<std::uint64_t> GraphReader::count_distinct(const ExpandOperator& e
     load_edge_fields(expand, list, scan, edge);
     return convert_to_truth(evaluator_.evaluate_root(*predicate)) == true;
   };
-  if (predicate != nullptr && (bounds_.back().get_byte_size() > kMaxConditionKeyBytes || contains_map(bounds_.back()))) return std::nullopt;
+  if (predicate != nullptr &&
+      (bounds_.back().get_byte_size() > kMaxConditionKeyBytes || contains_map(bounds_.back())))
+    return std::nullopt;
   const std::string condition_key = predicate != nullptr ? encode_to_string(bounds_.back()) : "";
   const EdgeCondition condition{condition_key, accepts_edge};
   if (predicate != nullptr) options.condition = &condition;
