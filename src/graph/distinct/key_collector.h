@@ -8,10 +8,9 @@
 #include <vector>
 
 #include "graph/adjacency/edge_block.h"
+#include "graph/snapshot.h"
 
 namespace epochgraph {
-
-class EdgeView;
 
 // A filter of edges that the caller evaluates.
 struct EdgeCondition {
