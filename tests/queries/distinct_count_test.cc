@@ -33,7 +33,7 @@ std::vector<Spelling> list_spellings() {
              "count(DISTINCT c), count(DISTINCT CASE WHEN p.declined THEN p.at END), sum(p.amount)",
        false},
       {kConditionCounting, hub + "AND (p.declined IS NULL OR p.amount % 2 = 0) AND p.id <> 8 AND "
-                                 "toUpper(p.status) <> 'HELD' RETURN count(DISTINCT c)"},
+                                 "size(p.status) <> 4 RETURN count(DISTINCT c)"},
       {kConditionCounting,
        hub + "AND p.amount > p.fee RETURN count(DISTINCT p.fee), count(DISTINCT c)", false},
       {kDistinctBranch, hub + "AND p.amount % 2 = 0 RETURN m.id, count(*), count(DISTINCT c), "
@@ -78,7 +78,12 @@ TEST_P(DistinctCountTest, SpellingsSendNoRows) {
     const PaymentGraph::Answer answer = graph_.run_query(text);
     EXPECT_EQ(answer.rows, run_row_by_row(text).rows) << text;
     if (has_low_thresholds_ || (is_split_ && !reduces_split_hub)) continue;
-    EXPECT_LT(4 * answer.counters.reply_bytes, graph_.run_without(rule, text).counters.reply_bytes)
+    // These two rules would otherwise take over from `rule`.
+    PlannerRuleSet rules;
+    for (const PlannerRule disabled : {rule, kConditionCounting, kDistinctBranch})
+      rules.set(static_cast<std::size_t>(disabled));
+    EXPECT_LT(4 * answer.counters.reply_bytes,
+              graph_.run_query(text, "{}", rules).counters.reply_bytes)
         << text;
   }
 }

@@ -3,12 +3,14 @@
 #include <algorithm>
 #include <map>
 
+#include "base/codec.h"
 #include "query/optimizer/edge_fold_planner.h"
 #include "query/optimizer/sink_pushdown.h"
 #include "query/plan/edge_condition.h"
 #include "query/plan/plan_hash.h"
 #include "query/planner/field_resolution.h"
 #include "query/subrequest/scan_prefilter.h"
+#include "query/subrequest/shared_values.h"
 
 namespace epochgraph {
 namespace {
