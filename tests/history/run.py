@@ -157,6 +157,7 @@ def select_scenarios(arguments: argparse.Namespace, injector: FaultInjector) -> 
     missing_options = {
         "power_loss": injector.disk_type is not Ext4Disk and "--file-system ext4 and root",
         "wrong_clocks": not injector.clocks and "--separate-clocks",
+        "brief_clock_steps": not injector.clocks and "--separate-clocks",
         "survivors": not arguments.recreate and "--recreate",
         "token_rotation": not arguments.tls and "--tls",
         "secret_rotation": not arguments.tls and "--tls",
