@@ -7,6 +7,6 @@ It succeeded after the other restore's completion, so the graph of one backup ha
 
 **Fix.** From cluster version 4, only the start of the bulk load sets the schema, and the leader accepts that only for the recorded restore.
 
-**What remains.** Below version 4 there is no bulk load, and a leader of 0.2.1 has no conditional schema change. Run one restore at a time there.
+Below version 4 there is no bulk load, and a leader of 0.2.1 has no conditional schema change, so `restore` refuses such a cluster (`test_restore_refuses_version_3`).
 
 **Test.** `test_replaced_restore_leaves_the_schema_unchanged` fails without the fix.

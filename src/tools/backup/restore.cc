@@ -23,6 +23,8 @@ namespace {
 constexpr std::uint64_t kMinEpochJump = std::uint64_t{1} << 40;
 // Exceeds the epochs of 0.2.0, which added kMinEpochJump at each restore, for 16 generations.
 constexpr std::uint64_t kClockEpochOffset = 16 * kMinEpochJump;
+// The leader raises the cluster version within this time of the last node's upgrade.
+constexpr Duration kVersionRaiseTimeout = 5s;
 
 // The clock in microseconds plus a constant, so that a later restore has higher epochs whichever
 // backup it loads: a cluster makes at most one epoch per millisecond. The result is below 2^53,
@@ -61,9 +63,7 @@ class Restore {
   // Returns a closed epoch that has the whole backup.
   Epoch run_steps() {
     const RestoreStatus status = fetch_restore_status(client_, retry_duration_);
-    check_cluster_is_supported(client_, retry_duration_, status.epoch);
-    if (options_.shard.count > 1) require_fourth_version("--shard-count");
-    if (manifest_.uses_fourth_version_features()) require_fourth_version("this backup");
+    check_cluster_version(status.epoch);
     const bool is_resumed = has_own_record(status);
     if (is_resumed && status.is_complete) check_positions_are_unchanged();
     if (options_.shard.index > 0) return run_other_shard();
@@ -77,7 +77,6 @@ class Restore {
     std::optional<BackupContents> contents;
     const Status verification = catch_error([&] {
       contents.emplace(options_.directory, manifest_, options_.thread_count, options_.shard);
-      if (contents->has_suppressions()) require_fourth_version("a backup with suppressed ids");
     });
     if (!verification && is_registered) {
       (void)send_conditional_write(
@@ -120,13 +119,20 @@ class Restore {
     });
   }
 
-  void require_fourth_version(std::string_view subject) {
-    const ClusterVersion version = fetch_cluster_version(client_, retry_duration_);
-    if (version >= kFourthClusterVersion) return;
-    throw_error(
-        ErrorCode::kInvalidRequest,
-        "{} needs cluster version {}, but the cluster has version {}; upgrade all its nodes",
-        subject, kFourthClusterVersion, version);
+  // Below version 4, no command sets the schema only for the recorded restore.
+  void check_cluster_version(Epoch committed_epoch) {
+    ThreadRuntime& runtime = get_thread_runtime();
+    for (const MonotonicTime deadline = runtime.get_time() + kVersionRaiseTimeout;;
+         runtime.sleep_for(200ms)) {
+      const ClusterVersion version =
+          fetch_cluster_version(client_, retry_duration_, committed_epoch);
+      if (version >= kFourthClusterVersion) return;
+      if (runtime.get_time() < deadline) continue;
+      throw_error(ErrorCode::kInvalidRequest,
+                  "a restore needs cluster version {}, but the cluster has version {}; upgrade and "
+                  "start all its nodes, or use the command of its release",
+                  kFourthClusterVersion, version);
+    }
   }
 
   bool has_own_record(const RestoreStatus& status) const {
@@ -242,19 +248,14 @@ class Restore {
   }
 
   void prepare_cluster(Epoch first_epoch) {
-    const bool has_records = graph_.fetch_position() > 0;
     // The bulk load sets the schema only for the recorded restore. A PUT has no such condition, so
     // a retry could change the schema after the completion.
-    if (!has_records && fetch_cluster_version(client_, retry_duration_) >= kFourthClusterVersion) {
+    if (graph_.fetch_position() == 0) {
       if (const Schema schema = fetch_declared_schema();
           schema != Schema() && !is_declared_as_in_backup(schema))
         get_thread_runtime().print_diagnostic(
             "note: the backup's schema replaces that of the empty cluster");
       return advance_positions({first_epoch});
-    }
-    if (!has_records) {
-      get_or_throw(
-          client_.send_with_retries({"PUT", "/v1/schema", manifest_.schema_json}, retry_duration_));
     }
     // Also with loaded records: a restore that began on 0.1.0 has only now recorded `first_epoch`.
     advance_positions({first_epoch});
@@ -262,7 +263,6 @@ class Restore {
   }
 
   void restore_streams() {
-    const ClusterVersion version = fetch_cluster_version(client_, retry_duration_);
     AdvancePositions command;
     std::size_t byte_count = 0;
     for (const BackupStream& saved : manifest_.streams) {
@@ -271,10 +271,6 @@ class Restore {
         byte_count = 0;
       }
       command.streams.push_back({saved.stream, saved.position, saved.state});
-      if (version < kFourthClusterVersion && !saved.state.empty()) {
-        command.streams.back().state =
-            get_or_throw(decode_from_string<StreamState>(saved.state)).encode_for_version(version);
-      }
       byte_count += sizeof(saved) + saved.stream.size() + saved.state.size();
     }
     send_stream_states(std::move(command));

@@ -8,7 +8,6 @@ import pytest
 from cluster.backup.test_backup import COUNT_QUERY, load_star_graph
 from harness.cluster import run_command
 from harness.commands import start_command
-from harness.events import delete_node
 from harness.holding_proxy import ForwardingHandler, HoldingProxy
 
 LAYOUT = {"partitions": 1, "replicas": 1, "sequencers": 1, "gateways": 1}
@@ -50,6 +49,12 @@ class SecondVersionHandler(ThirdVersionHandler):
     cluster_version = 2
 
 
+class LogRestoreHandler(ThirdVersionHandler):
+    """Makes `restore` send its records through the log, as that of 0.2.1 did."""
+
+    cluster_version = 4
+
+
 @pytest.fixture
 def backup_directory(start_cluster, tmp_path: Path) -> Path:
     source = start_cluster(**LAYOUT)
@@ -69,7 +74,6 @@ def test_commands_refuse_version_2(start_cluster, backup_directory: Path) -> Non
         for arguments in (
             ["backup", "--to", output_directory],
             ["backup", "prepare", "--to", output_directory],
-            ["restore", "--from", backup_directory],
             ["source", "delete", "orders"],
         ):
             result = run_command(*arguments, "--url", proxy.url, check=False)
@@ -87,8 +91,9 @@ def test_restore_that_began_in_the_log_resumes_there(start_cluster, tmp_path: Pa
     expected_rows = load_star_graph(source.create_client(), 100)
     run_command("backup", "--url", source.get_url(), "--to", tmp_path / "backup")
     client, arguments = target.create_client(), ["restore", "--from", tmp_path / "backup", "--url"]
+    client.put_schema(source.create_client().send_request("GET", "/v1/schema").get_success_body())
     proxy = HoldingProxy(client.address, "/v1/restore/records", 0)
-    proxy.server.RequestHandlerClass = ThirdVersionHandler
+    proxy.server.RequestHandlerClass = LogRestoreHandler
     with proxy, start_command(*arguments, proxy.url) as restore:
         try:
             proxy.wait_for_held_reply()
@@ -99,18 +104,9 @@ def test_restore_that_began_in_the_log_resumes_there(start_cluster, tmp_path: Pa
     assert client.get_status()["load"] is None
 
 
-@pytest.mark.parametrize("feature", ["merge_rule", "suppression", "shards"])
-def test_feature_of_version_4_is_refused_below_it(start_cluster, tmp_path, feature: str) -> None:
-    source, target = (start_cluster(**LAYOUT) for _ in range(2))
-    rules = {"n": "sum"} if feature == "merge_rule" else {}
-    client = source.create_client()
-    client.put_schema({"nodes": {"A": {"id": "int", "props": {"n": "int"}, "merge": rules}}})
-    if feature == "suppression":
-        client.append_events([delete_node(("A", 1)) | {"suppress_for": "P1D"}])
-    run_command("backup", "--url", source.get_url(), "--to", tmp_path / "backup")
-    arguments = ["restore", "--from", tmp_path / "backup"]
-    arguments += ["--shard-count", 2, "--shard-index", 0] if feature == "shards" else []
-    client = target.create_client()
+def test_restore_refuses_version_3(start_cluster, backup_directory: Path) -> None:
+    arguments = ["restore", "--from", backup_directory]
+    client = start_cluster(**LAYOUT).create_client()
     proxy = HoldingProxy(client.address, "no held target")
     proxy.server.RequestHandlerClass = ThirdVersionHandler
     with proxy:
