@@ -40,6 +40,8 @@ enum class OpenMode : std::uint8_t {
 struct DiskSpace {
   std::uint64_t size_bytes = 0;
   std::uint64_t available_bytes = 0;
+  // Equal in all processes that share this space, also across containers. 0 if it is unknown.
+  std::uint64_t file_system_id = 0;
 
   // The free space that growth and spare files must leave for deletes, empty epochs and snapshots.
   std::uint64_t get_reserve_bytes() const {

@@ -7,7 +7,9 @@
 #include <algorithm>
 #include <array>
 #include <filesystem>
+#include <fstream>
 
+#include "base/hash.h"
 #include "io/file_descriptor.h"
 
 namespace epochgraph {
@@ -15,6 +17,21 @@ namespace {
 
 constexpr mode_t kFilePermissions = 0640;
 constexpr mode_t kDirectoryPermissions = 0750;
+
+// A device number is unique only within one boot of one kernel. Quotas divide a device into parts
+// that report their own sizes.
+std::uint64_t compute_file_system_id(const std::string& path, std::uint64_t size_bytes) {
+  static const std::string kBootId = [] {
+    std::string boot_id;
+    std::ifstream("/proc/sys/kernel/random/boot_id") >> boot_id;
+    return boot_id;
+  }();
+  struct stat status{};
+  if (kBootId.empty() || stat(path.c_str(), &status) != 0) return 0;
+  std::uint64_t id = mix_bits(mix_bits(status.st_dev) + size_bytes);
+  for (const unsigned char character : kBootId) id = mix_bits(id + character);
+  return id;
+}
 
 Error make_write_error(std::string_view action, std::string_view path, int error_number = errno) {
   Error error = make_system_error(action, path, error_number);
@@ -162,7 +179,9 @@ Status PosixFileSystem::sync_directory(const std::string& path) {
 std::optional<DiskSpace> PosixFileSystem::read_disk_space(const std::string& path) {
   struct statvfs disk{};
   if (statvfs(path.c_str(), &disk) != 0 || disk.f_blocks == 0) return std::nullopt;
-  return DiskSpace{disk.f_blocks * disk.f_frsize, disk.f_bavail * disk.f_frsize};
+  const std::uint64_t size_bytes = disk.f_blocks * disk.f_frsize;
+  return DiskSpace{size_bytes, disk.f_bavail * disk.f_frsize,
+                   compute_file_system_id(path, size_bytes)};
 }
 
 Result<std::string> read_whole_file(const std::string& path) {

@@ -1,1 +1,2 @@
 add_module(resources epochgraph_io epochgraph_model)
+target_link_libraries(resources_test PRIVATE epochgraph_simulator)

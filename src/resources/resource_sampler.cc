@@ -1,7 +1,5 @@
 #include "resources/resource_sampler.h"
 
-#include <spdlog/spdlog.h>
-
 #include <algorithm>
 #include <map>
 #include <memory>
@@ -11,15 +9,8 @@
 namespace epochgraph {
 namespace {
 
-// About an hour of empty epochs.
-constexpr std::uint64_t kMaxBallastBytes = std::uint64_t{8} << 20;
-
 std::string_view get_host(const ServerDescriptor& server) {
   return std::string_view(server.address).substr(0, server.address.rfind(':'));
-}
-
-std::uint64_t get_ballast_bytes(const DiskSpace& disk) {
-  return std::min(disk.get_reserve_bytes() / 8, kMaxBallastBytes);
 }
 
 // Deletes stop too once only `min_free_bytes` are left.
@@ -74,67 +65,34 @@ std::uint64_t count_max_host_replicas(const Topology& topology) {
   return max_count;
 }
 
-std::uint64_t get_min_free_disk_bytes(const DiskSpace& disk) { return get_ballast_bytes(disk) / 4; }
-
-ResourceHeadroom compute_headroom(const ResourceSample& sample,
-                                  const LogAmplification& amplification,
-                                  std::uint64_t checkpoint_bytes) {
-  ResourceHeadroom headroom;
-  for (const auto& [kind, limit_bytes, available_bytes] : sample.memory.limits) {
+Headroom compute_memory_headroom(const MemoryUsage& usage, const LogAmplification& amplification) {
+  Headroom headroom;
+  for (const auto& [kind, limit_bytes, available_bytes] : usage.limits) {
     const bool is_shared = kind == ResourceKind::kHostMemory || kind == ResourceKind::kCgroupMemory;
-    const std::uint64_t reserve_bytes =
-        compute_memory_reserve(limit_bytes, sample.memory.resident_bytes);
+    const std::uint64_t reserve_bytes = compute_memory_reserve(limit_bytes, usage.resident_bytes);
     const Headroom memory =
         limit_log_bytes({kind, limit_bytes, available_bytes, reserve_bytes},
                         compute_memory_floor(MemoryPriority::kDelete, limit_bytes, reserve_bytes),
                         is_shared ? amplification.host_memory : amplification.process_memory);
     if (std::tie(memory.growth_log_bytes, memory.total_log_bytes) <
-        std::tie(headroom.memory.growth_log_bytes, headroom.memory.total_log_bytes)) {
-      headroom.memory = memory;
+        std::tie(headroom.growth_log_bytes, headroom.total_log_bytes)) {
+      headroom = memory;
     }
-  }
-  if (const std::optional<DiskSpace>& disk = sample.disk) {
-    headroom.disk =
-        limit_log_bytes({ResourceKind::kDisk, disk->size_bytes, disk->available_bytes,
-                         disk->get_reserve_bytes() + checkpoint_bytes},
-                        get_ballast_bytes(*disk) / 2 + checkpoint_bytes, amplification.disk);
   }
   return headroom;
 }
 
-std::optional<DiskSpace> maintain_ballast(FileSystem& file_system, const std::string& directory) {
-  const std::optional<DiskSpace> disk = file_system.read_disk_space(directory);
-  if (!disk) return disk;
-  const std::string path = directory + "/ballast";
-  const std::uint64_t ballast_bytes = get_ballast_bytes(*disk);
-  if (file_system.open_file(path, OpenMode::kRead)) {
-    if (disk->available_bytes >= ballast_bytes) return disk;
-    spdlog::warn("only {} bytes of disk space are left; removing {}", disk->available_bytes, path);
-    (void)file_system.remove_file(path);
-  } else {
-    if (disk->available_bytes < disk->get_reserve_bytes()) return disk;
-    // The next call tries again.
-    const auto file = file_system.open_file(path, OpenMode::kCreate);
-    if (file && !(*file)->allocate_to(ballast_bytes)) (void)file_system.remove_file(path);
-  }
-  return file_system.read_disk_space(directory);
-}
-
-ResourceSampler::ResourceSampler(EventLoop& loop, MemoryBudget& memory, FileSystem& file_system,
-                                 std::string directory,
+ResourceSampler::ResourceSampler(EventLoop& loop, MemoryBudget& memory, DiskAccount& disk,
                                  absl::AnyInvocable<SampleHandler()> begin_sample)
-    : loop_(loop),
-      memory_(memory),
-      file_system_(file_system),
-      directory_(std::move(directory)),
-      begin_sample_(std::move(begin_sample)) {}
+    : loop_(loop), memory_(memory), disk_(disk), begin_sample_(std::move(begin_sample)) {}
 
 void ResourceSampler::start_sampling() {
-  const auto sample = std::make_shared<ResourceSample>();
+  const auto sample = std::make_shared<MemoryUsage>();
   loop_.run_on_worker(
       WorkerQueue::kCompute,
-      [sample, &memory = memory_, &file_system = file_system_, directory = directory_] {
-        *sample = {memory.measure_usage(), maintain_ballast(file_system, directory)};
+      [sample, &memory = memory_, &disk = disk_] {
+        *sample = memory.measure_usage();
+        disk.maintain_ballast();
       },
       [this, sample, handle_sample = begin_sample_()]() mutable {
         handle_sample(*sample);

@@ -59,11 +59,13 @@
   X(kRetired60, 60)                                                                     \
   X(kDisputeNotice, 61)                                                                 \
   X(kCopyOrigins, 62)                                                                   \
+  X(kCapacityReport, 63)                                                                \
   X(kIndexPageRequest, 64)                                                              \
   X(kIndexPage, 65)                                                                     \
   X(kEdgePageRequest, 66)                                                               \
   X(kEdgePageReply, 67)                                                                 \
   X(kHubStatistics, 68)                                                                 \
+  X(kNeighborClaims, 69)                                                                \
   /* 70 to 99: sequencer and gateway. */                                                \
   X(kLeaderAnnouncement, 70)                                                            \
   X(kSubmitBatch, 71)                                                                   \

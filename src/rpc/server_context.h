@@ -10,6 +10,7 @@
 
 namespace epochgraph {
 
+class DiskBudget;
 class LogBinding;
 class MemoryBudget;
 
@@ -24,6 +25,7 @@ struct ServerContext {
   // All other catalogs come from the log, starting with epoch 1.
   CatalogPtr initial_catalog;
   MemoryBudget& memory;               // Of the whole process.
+  DiskBudget& disk_budget;            // Likewise.
   LogBinding* log_binding = nullptr;  // Null in the simulator.
 };
 

@@ -4,6 +4,7 @@
 
 #include "resources/resource_sampler.h"
 #include "rpc/waiting_work.h"
+#include "sequencer/sequencer_disk.h"
 #include "sequencer/sequencer_member.h"
 
 namespace epochgraph {
@@ -73,11 +74,12 @@ Status Sequencer::start() {
 }
 
 Status Sequencer::start_member() {
-  maintain_ballast(context_.file_system, context_.data_directory + "/sequencer");
+  DiskAccount& disk = get_sequencer_disk(context_);
+  disk.maintain_ballast();
   auto store =
       std::make_unique<LogStore>(context_.file_system, context_.data_directory,
                                  WalOptions{static_cast<std::uint64_t>(settings_.segment_bytes),
-                                            context_.loop.generate_random()});
+                                            context_.loop.generate_random(), &disk});
   const std::vector<ServerId> initial_voters = context_.initial_catalog->topology.get_sequencers();
   context_.memory.measure_usage();
   // The snapshot's state may leave only the memory for a shrunk cache.

@@ -5,6 +5,7 @@
 #include "rpc/metadata/unconfirmed_time.h"
 #include "sequencer/admission/relay_limits.h"
 #include "sequencer/admission/resource_limits.h"
+#include "sequencer/sequencer_disk.h"
 
 namespace epochgraph {
 namespace {
@@ -62,7 +63,7 @@ SequencerMember::SequencerMember(const ServerContext& context, const SequencerSe
       slice_cache_(context.loop, raft_.get_log(), history_, [this] { schedule_iteration(); }),
       slice_feed_(context, history_, slice_cache_, settings, counters_.delivery_latency),
       gateway_feed_(context, history_, [this] { schedule_iteration(); }),
-      trimmer_(settings, driver_, history_, progress_, history_files_),
+      trimmer_(settings, driver_, history_, progress_, history_files_, get_sequencer_disk(context)),
       next_health_time_(context.loop.get_time()),
       next_trim_time_(context.loop.get_time()) {
   history_.reset_to(raft_.get_log().get_base().index, std::move(state), context.loop.get_time());
@@ -124,6 +125,15 @@ void SequencerMember::register_storage_handlers() {
   });
   register_handler<ReplicaStatistics>([this](ServerId server, ReplicaStatistics& statistics) {
     forward_statistics(server, std::move(statistics));
+  });
+  register_handler<CapacityReport>([this](ServerId server, CapacityReport& report) {
+    CapacityTable& capacities = progress_.get_capacities();
+    if (raft_.is_leader() && !report.is_sequencer && report.file_system_id != 0) {
+      context_.messenger.send_message(
+          server, capacities.sum_neighbor_claims(history_.get_catalog().topology, server,
+                                                 report.file_system_id));
+    }
+    capacities.record_report(server, std::move(report));
   });
   register_handler<CopyOrigins>([this](ServerId server, const CopyOrigins& copies) {
     if (Leader* leader = update_leader()) leader->handle_copy_origins(server, copies);

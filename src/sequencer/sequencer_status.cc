@@ -1,6 +1,7 @@
 // The status and the metrics of SequencerMember.
 #include "rpc/metadata/unconfirmed_time.h"
 #include "sequencer/log/vote_shortage.h"
+#include "sequencer/membership/replica_mover.h"
 #include "sequencer/sequencer_member.h"
 
 namespace epochgraph {
@@ -24,6 +25,9 @@ ClusterStatusReply SequencerMember::make_status() const {
                       "agrees; restart their nodes if they are recovering",
                       partition, epoch));
     }
+    std::ranges::move(
+        describe_waiting_moves(history_.get_catalog().topology, progress_, settings_, now),
+        std::back_inserter(status.clock_problems));
   }
   if (const auto blocked = raft_.is_leader() ? raft_.get_replicator().list_blocked_followers()
                                              : std::vector<ServerId>();

@@ -64,6 +64,7 @@ NodeProcess::NodeProcess(const ClusterConfig& config, const NodeConfig& node,
                file_system_,
                data_directory,
                memory_,
+               disk_budget_,
                open_log_binding(loop_, file_system_, data_directory, node.server,
                                 config.make_bootstrap_catalog().topology)},
       endpoint_(loop_, process_, config, 0) {

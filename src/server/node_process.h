@@ -11,6 +11,7 @@
 #include "io/linux_memory_monitor.h"
 #include "io/posix_file_system.h"
 #include "kafka/kafka_sources.h"
+#include "resources/disk_budget.h"
 #include "rpc/status_messages.h"
 #include "sequencer/sequencer.h"
 #include "server/client_distributor.h"
@@ -49,10 +50,11 @@ class NodeProcess {
   const ThreadCounts thread_counts_;
   LinuxMemoryMonitor memory_monitor_;
   MemoryBudget memory_{memory_monitor_};  // Outlives the reservations in the loops' tasks.
+  PosixFileSystem file_system_;
+  DiskBudget disk_budget_{file_system_};  // Likewise.
   EpollEventLoop loop_;
   // They outlive the roles, whose pending callbacks post to them when they are destroyed.
   std::deque<EpollEventLoop> worker_loops_;
-  PosixFileSystem file_system_;
   QueryMemory query_memory_{loop_, memory_};
   NodeCredentials credentials_;
   const ProcessContext process_;

@@ -24,6 +24,7 @@ PeerEndpoint::PeerEndpoint(EpollEventLoop& event_loop, const ProcessContext& pro
               process.data_directory,
               process.bootstrap_catalog,
               process.memory,
+              process.disk_budget,
               process.log_binding.get()} {
   network.set_log_binding(*process.log_binding);
   network.set_batched_type(ReadRequest::kType);

@@ -18,6 +18,7 @@ struct ProcessContext {
   FileSystem& file_system;
   std::string data_directory;
   MemoryBudget& memory;
+  DiskBudget& disk_budget;
   std::unique_ptr<LogBinding> log_binding;
 };
 

@@ -25,7 +25,7 @@ void collect_process_metrics(const std::string& data_directory, MemoryBudget& bu
     add_gauge("machine_memory_bytes", "Physical memory of the node's machine.", host->limit_bytes);
   }
   if (!memory.limits.empty()) {
-    const Headroom tightest = compute_headroom({memory}, {}).memory;
+    const Headroom tightest = compute_memory_headroom(memory, {});
     add_gauge("memory_limit_bytes",
               "The tightest of the host's, the cgroup's and the process's memory limits.",
               tightest.limit_bytes);

@@ -161,8 +161,12 @@ Status SimulatedDisk::sync_directory(const std::string& path) {
 
 std::optional<DiskSpace> SimulatedDisk::read_disk_space(const std::string& /*path*/) {
   if (!capacity_bytes_) return std::nullopt;
-  return DiskSpace{*capacity_bytes_,
-                   *capacity_bytes_ - std::min(*capacity_bytes_, count_used_bytes())};
+  std::uint64_t used_bytes = count_used_bytes();
+  for (const SimulatedDisk* member : members_) {
+    if (member != this) used_bytes += member->count_used_bytes();
+  }
+  return DiskSpace{*capacity_bytes_, *capacity_bytes_ - std::min(*capacity_bytes_, used_bytes),
+                   file_system_id_};
 }
 
 std::uint64_t SimulatedDisk::count_used_bytes() const {

@@ -48,6 +48,11 @@ class SimulatedDisk final : public FileSystem {
     capacity_bytes_ = capacity_bytes;
   }
   std::uint64_t count_used_bytes() const;
+  // The files of the other `members` then count against the capacity too.
+  void set_file_system_id(std::uint64_t id, std::vector<const SimulatedDisk*> members = {}) {
+    file_system_id_ = id;
+    members_ = std::move(members);
+  }
 
  private:
   struct Inode;
@@ -70,6 +75,8 @@ class SimulatedDisk final : public FileSystem {
   std::optional<std::size_t> remaining_success_count_;
   std::function<void()> on_first_failure_;
   std::optional<std::uint64_t> capacity_bytes_;
+  std::uint64_t file_system_id_ = 0;
+  std::vector<const SimulatedDisk*> members_;
 };
 
 }  // namespace epochgraph

@@ -15,7 +15,8 @@ struct SimulatedServer::Thread {
                 server.disk,
                 kDataDirectory,
                 server.initial_catalog_,
-                *server.memory_budget_} {}
+                *server.memory_budget_,
+                *server.disk_budget_} {}
 
   SimulatedLoop loop;
   SimulatedNetwork::Endpoint endpoint;
@@ -31,6 +32,7 @@ SimulatedServer::~SimulatedServer() { destroy_process(); }
 ServerContext& SimulatedServer::start_process() {
   GRAPH_CHECK(!has_process(), "server {} already has a process", id_);
   memory_budget_.emplace(memory);
+  disk_budget_.emplace(disk);
   return threads_.emplace_back(std::make_unique<Thread>(*this, simulator_))->context;
 }
 
@@ -67,6 +69,7 @@ void SimulatedServer::destroy_process() {
   while (!roles_.empty()) roles_.pop_back();
   while (!threads_.empty()) threads_.pop_back();
   memory_budget_.reset();
+  disk_budget_.reset();
 }
 
 SimulatedServer& Simulator::add_server(ServerId id, CatalogPtr initial_catalog) {

@@ -13,6 +13,7 @@
 #include <memory>
 #include <vector>
 
+#include "resources/disk_budget.h"
 #include "resources/memory_budget.h"
 #include "rpc/server_context.h"
 #include "simulator/simulated_disk.h"
@@ -82,6 +83,7 @@ class SimulatedServer {
   CatalogPtr initial_catalog_;
   // Of the process. Its destructor checks that every reservation was released.
   std::optional<MemoryBudget> memory_budget_;
+  std::optional<DiskBudget> disk_budget_;         // Likewise.
   std::vector<std::unique_ptr<Thread>> threads_;  // The main one first.
   std::vector<std::shared_ptr<void>> roles_;
   WorkBudget max_task_work_ = 0;

@@ -45,6 +45,8 @@ Status HostingCatalog::load_file() {
 bool HostingCatalog::adopt_catalog(const Catalog& catalog) {
   if (context_.log_binding != nullptr && catalog.version != Epoch())
     context_.log_binding->record_cluster_version(catalog.cluster_version);
+  if (catalog.version != Epoch())
+    cluster_version_ = std::max(cluster_version_, catalog.cluster_version);
   if (catalog.version <= stored_.version) return false;
   stored_.version = catalog.version;
   if (!std::exchange(is_file_corrupt_, false) && catalog.topology == stored_.topology) return false;

@@ -22,6 +22,7 @@ class HostingCatalog {
 
   // The epoch of the newest catalog seen.
   Epoch get_version() const { return stored_.version; }
+  ClusterVersion get_cluster_version() const { return cluster_version_; }
   const Topology& get_topology() const { return stored_.topology; }
   const std::vector<ServerId>& get_sequencers() const { return sequencers_; }
   const std::vector<PartitionId>& get_hosted_partitions() const { return hosted_partitions_; }
@@ -50,6 +51,7 @@ class HostingCatalog {
 
   StorageContext& context_;
   KnownTopology stored_;
+  ClusterVersion cluster_version_ = kFirstClusterVersion;  // Until a catalog of the log is seen.
   bool has_loaded_file_ = false;
   bool is_file_corrupt_ = false;  // Until the next catalog replaces it.
   Epoch changed_version_;         // Of the last catalog that had to be written.

@@ -226,7 +226,7 @@ class ReplicatedIndexDiskTest : public ResourceLimitsTest {
  protected:
   void SetUp() override {
     cluster_.emplace(ClusterShape{.partition_count = 24},
-                     SequencerSettings{.retention_ms = 1000, .snapshot_interval_ms = 250});
+                     SequencerSettings{.retention_ms = retention_ms_, .snapshot_interval_ms = 250});
     cluster_->storages.clear();
     for (const ServerId id : kReplicas) restart_storage(id);
     cluster_->wait_for_leader();
@@ -262,6 +262,8 @@ class ReplicatedIndexDiskTest : public ResourceLimitsTest {
     cluster_->run_for(20s);
     expect_closed(submit_events(Operation::kUpsertNode, 0));
   }
+
+  std::int64_t retention_ms_ = 1000;
 };
 
 TEST_F(ReplicatedIndexDiskTest, FastLoadLeavesRoomForTheCheckpoints) {
@@ -296,6 +298,32 @@ TEST_F(ReplicatedIndexDiskTest, NewLeaderChargesTheBacklogOfEarlierTerms) {
   expect_closed(submit_events(Operation::kDeleteNode, 0, node_count_));
 }
 
+// No checkpoint is written before the throttle has stopped the load.
+class SharedDiskTest : public ReplicatedIndexDiskTest {
+ protected:
+  SharedDiskTest() { retention_ms_ = 30'000; }
+};
+
+TEST_F(SharedDiskTest, CheckpointsOfServersThatShareAFileSystemFit) {
+  declare_note(true);
+  std::vector<const SimulatedDisk*> disks(kReplicas.size());
+  std::ranges::transform(kReplicas, disks.begin(),
+                         [&](ServerId id) { return &get_machine(id).disk; });
+  for (const ServerId id : kReplicas) {
+    get_machine(id).disk.set_file_system_id(1, disks);
+    get_machine(id).disk.set_capacity(64 * kMebibyte);
+  }
+  cluster_->run_for(2s);
+  EXPECT_THAT(add_nodes_until_throttled(), HasSubstr("is low on disk space"));
+  EXPECT_GE(node_count_, 500);  // About 650 fit above the reserve.
+  cluster_->run_for(80s);
+  for (const ServerId id : kReplicas) {
+    EXPECT_GT(get_metric(id, "storage_checkpoints_total"), 0U);
+    EXPECT_EQ(get_metric(id, "storage_checkpoint_failures_total"), 0U);
+  }
+  expect_closed(submit_events(Operation::kDeleteNode, 0, node_count_));
+}
+
 TEST_F(ReplicatedIndexDiskTest, PromotionLeavesRoomForTheCheckpoints) {
   declare_note(false);
   note_.resize(10'000, 'x');
@@ -321,6 +349,67 @@ TEST_F(ReplicatedIndexDiskTest, PageThatExceedsTheRoomWaitsUntilItsValueIsDelete
 TEST_F(ReplicatedIndexDiskTest, PromotionContinuesAfterAPageThatFitsOnlyOnce) {
   promote_long_note(180'000);
   EXPECT_EQ(count_replicated_indexes(), 1);
+}
+
+// Each server has the only replicas of two partitions, of about 1 MiB each.
+class MoveCapacityTest : public ResourceLimitsTest {
+ protected:
+  void SetUp() override {
+    cluster_.emplace(ClusterShape{.storage_count = 3, .partition_count = 6, .replica_count = 1},
+                     SequencerSettings{.retention_ms = 1000});
+    cluster_->storages.clear();
+    for (const ServerId id : kReplicas) restart_storage(id);
+    cluster_->wait_for_leader();
+    Schema schema = cluster_->catalog->schema;
+    schema.labels[0].properties.push_back({"note", ScalarType::kString});
+    expect_closed(cluster_->submit_command(ExtendSchema{schema}));
+    expect_closed(submit_events(Operation::kUpsertNode, 0, 6000));
+  }
+
+  // The reserve is a third of the limit.
+  void set_spare_memory(ServerId id, std::uint64_t byte_count) {
+    get_machine(id).memory.get_used_bytes = [this, id] {
+      MetricSamples samples;
+      storage_servers_.at(id)->collect_metrics(samples);
+      double used_bytes = 200 * kMebibyte;
+      for (const MetricSample& sample : samples)
+        used_bytes += sample.name == "replica_graph_used_bytes" ? sample.value : 0;
+      return static_cast<std::uint64_t>(used_bytes);
+    };
+    get_machine(id).memory.limit_bytes =
+        (get_machine(id).memory.get_used_bytes() + byte_count) / 2 * 3;
+    cluster_->run_for(1s);
+  }
+  std::string submit_drain() {
+    return cluster_->submit_command(DrainServer{kReplicas[0]}).error.value_or(Error()).message;
+  }
+  std::size_t count_remaining_replicas() {
+    cluster_->run_for(20s);
+    return cluster_->get_gateway().catalog.topology.get_hosted_partitions(kReplicas[0]).size();
+  }
+};
+
+TEST_F(MoveCapacityTest, DrainIsRefusedIfAReplicaFitsNowhere) {
+  set_free_space(std::array{kReplicas[1], kReplicas[2]}, 4 * kMebibyte);
+  EXPECT_THAT(submit_drain(), HasSubstr("MiB of disk space"));
+  get_machine(kReplicas[1]).disk.set_capacity(std::nullopt);
+  set_spare_memory(kReplicas[1], kMebibyte / 2);
+  EXPECT_THAT(submit_drain(), HasSubstr("MiB of memory"));
+  EXPECT_EQ(count_remaining_replicas(), 2U);
+}
+
+TEST_F(MoveCapacityTest, DrainWaitsOnceItsNextReplicaFitsNowhere) {
+  set_spare_memory(kReplicas[1], kMebibyte / 2);
+  set_spare_memory(kReplicas[2], kMebibyte * 3 / 2);
+  ASSERT_EQ(submit_drain(), "");
+  EXPECT_EQ(count_remaining_replicas(), 1U);
+  EXPECT_THAT(cluster_->fetch_status().clock_problems,
+              testing::Contains(HasSubstr("waits: its replica of partition")));
+  expect_closed(submit_events(Operation::kUpsertNode, 0));
+
+  set_spare_memory(kReplicas[1], 2 * kMebibyte);
+  EXPECT_EQ(count_remaining_replicas(), 0U);
+  EXPECT_THAT(cluster_->fetch_status().clock_problems, testing::IsEmpty());
 }
 
 TEST_F(ResourceLimitsTest, DeletesLeaveRoomForTheCheckpointsOfReplicas) {

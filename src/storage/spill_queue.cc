@@ -69,10 +69,7 @@ SpillQueue::~SpillQueue() {
 }
 
 bool SpillQueue::can_write() const {
-  const std::optional<DiskSpace>& disk = context_.disk_space;
-  return !has_write_failed_ &&
-         (!disk || disk->available_bytes >= unwritten_bytes_ + 2 * disk->get_reserve_bytes() +
-                                                context_.checkpoint_bytes);
+  return !has_write_failed_ && context_.disk.has_room(DiskPriority::kOptional, unwritten_bytes_);
 }
 
 void SpillQueue::push_record(std::string record) {
@@ -102,18 +99,22 @@ std::optional<std::string> SpillQueue::try_pop_record() {
 
 void SpillQueue::start_write() {
   if (is_operation_running_ || unwritten_bytes_ < kChunkBytes || !can_write()) return;
-  const auto records = std::make_shared<Records>();
   std::uint64_t record_bytes = 0;
-  for (; !unwritten_records_.empty() && record_bytes < kMaxChunkBytes;
-       unwritten_records_.pop_front()) {
-    record_bytes += unwritten_records_.front().size();
-    records->push_back(std::move(unwritten_records_.front()));
-  }
-  if (context_.disk_space) context_.disk_space->available_bytes -= record_bytes;
+  auto end = unwritten_records_.begin();
+  for (; end != unwritten_records_.end() && record_bytes < kMaxChunkBytes; ++end)
+    record_bytes += end->size();
+  Result<DiskReservation> reservation =
+      context_.disk.reserve_bytes(DiskPriority::kOptional, "a spill file", record_bytes);
+  if (!reservation) return;
+  const auto records = std::make_shared<Records>(
+      std::make_move_iterator(unwritten_records_.begin()), std::make_move_iterator(end));
+  unwritten_records_.erase(unwritten_records_.begin(), end);
   is_operation_running_ = has_opened_file_ = true;
   run_for_result(
       context_.loop, WorkerQueue::kBulk,
-      [file = file_, records] { return file->write_chunk(*records); },
+      [file = file_, records, reservation = *std::move(reservation)] {
+        return file->write_chunk(*records);
+      },
       scope_.wrap_task([this, records, record_bytes](const Result<Chunk>& chunk) {
         if (chunk) {
           chunks_.push_back(*chunk);

@@ -88,7 +88,9 @@ TEST_F(SpillQueueTest, ReadsWithoutAvailableMemoryOnlyIfTheCheckIsDisabled) {
 
 TEST_F(SpillQueueTest, LeavesTwiceTheDiskReserve) {
   // The reserve is 25 MiB.
-  context_.disk_space = {.size_bytes = 100 << 20, .available_bytes = 50 << 20};
+  cluster_.simulator.get_server(context_.server_id).disk.set_capacity(100 << 20);
+  context_.disk.measure_space();
+  context_.disk.record_written_bytes(50 << 20);
   push_ten_chunks();
   EXPECT_EQ(queue_.get_unwritten_bytes(), queue_.get_byte_count());
   pop_all_records();

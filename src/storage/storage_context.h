@@ -6,6 +6,7 @@
 #include <string_view>
 
 #include "base/metric_writer.h"
+#include "resources/disk_budget.h"
 #include "rpc/server_context.h"
 #include "storage/memory_guard.h"
 #include "storage/storage_settings.h"
@@ -63,8 +64,7 @@ struct StorageContext : ServerContext {
   StorageSettings settings;
   std::string directory;
   StorageMetrics metrics;
-  std::optional<DiskSpace> disk_space;  // The last measurement.
-  std::uint64_t checkpoint_bytes = 0;   // ReplicaSet::estimate_checkpoint_bytes at that time.
+  DiskAccount& disk = disk_budget.get_account(directory);
   MemoryGuard memory_guard{memory, settings.erasure};
   WaitTracker waits{loop};
 };

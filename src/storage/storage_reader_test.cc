@@ -226,7 +226,8 @@ class StorageReaderTest : public testing::Test {
   const ServerContext& add_endpoint(ServerId id) {
     Endpoint& endpoint = endpoints_.try_emplace(id, id, endpoints_).first->second;
     contexts_.push_back({id, endpoint.get_loop(), endpoint.get_messenger(), file_system_,
-                         directory_.get_path("data"), initial_catalog_, memory_budget_});
+                         directory_.get_path("data"), initial_catalog_, memory_budget_,
+                         disk_budget_});
     return contexts_.back();
   }
 
@@ -280,6 +281,7 @@ class StorageReaderTest : public testing::Test {
 
   TemporaryDirectory directory_;
   PosixFileSystem file_system_;
+  DiskBudget disk_budget_{file_system_};
   LinuxMemoryMonitor memory_monitor_;
   MemoryBudget memory_budget_{memory_monitor_};
   FakeLog log_;

@@ -6,6 +6,7 @@
 
 #include "resources/resource_sampler.h"
 #include "rpc/dispute_messages.h"
+#include "storage/capacity_reporter.h"
 #include "storage/log/digest_producer.h"
 #include "storage/log/hub_service.h"
 #include "storage/log/index_page_reader.h"
@@ -46,7 +47,7 @@ class StorageServer::Components final : private StorageEvents {
                   [this](std::shared_ptr<WriteAheadLog> log, WalPosition end_position) {
                     start_following(std::move(log), end_position);
                   }),
-        sampler_(context_.loop, context_.memory, context_.file_system, context_.directory,
+        sampler_(context_.loop, context_.memory, context_.disk,
                  [this] { return begin_resource_sample(); }),
         periodic_timer_(context_.loop, [this] { run_periodic_tasks(); }) {}
 
@@ -60,7 +61,7 @@ class StorageServer::Components final : private StorageEvents {
           "the settings background_read_cpu_percent, checkpoint_disk_percent, "
           "max_background_reads, read_work_per_iteration and wal_segment_bytes must be at least 1");
     }
-    maintain_ballast(context_.file_system, context_.directory);
+    context_.disk.maintain_ballast();
     context_.memory.measure_usage();
     RETURN_IF_ERROR(recovery_.start_recovery());
     get_shared_replicas().publish_hosted_partitions(hosting_.get_hosted_partitions());
@@ -178,17 +179,17 @@ class StorageServer::Components final : private StorageEvents {
     for (const auto& [partition, replica] : replica_set_.get_replicas()) {
       const Epoch epoch = replica->get_durable_epoch();
       measured_epoch = std::min(measured_epoch.value_or(epoch), epoch);
-      graph_bytes += replica->get_graph_bytes();
+      graph_bytes += replica->get_partition().get_graph_used_bytes();
     }
     graph_reservation_.set_held_bytes(graph_bytes);
     const bool is_loading = !recovery_.has_published_replicas();
-    return [this, measured_epoch, is_loading](const ResourceSample& sample) {
-      context_.disk_space = sample.disk;
-      context_.checkpoint_bytes = replica_set_.estimate_checkpoint_bytes();
+    return [this, measured_epoch, is_loading](const MemoryUsage& usage) {
+      capacity_.update_claim();
+      const ResourceHeadroom headroom{compute_memory_headroom(usage, hosting_.get_amplification()),
+                                      capacity_.compute_disk_headroom()};
+      capacity_.send_report(headroom, is_loading);
       reporter_.record_headroom(
-          {replica_set_.divide_headroom(
-               compute_headroom(sample, hosting_.get_amplification(), context_.checkpoint_bytes)),
-           measured_epoch.value_or(Epoch()), is_loading});
+          {replica_set_.divide_headroom(headroom), measured_epoch.value_or(Epoch()), is_loading});
     };
   }
 
@@ -262,6 +263,7 @@ class StorageServer::Components final : private StorageEvents {
   SequencerDiscovery discovery_;
   ReplicaSet replica_set_;
   ProgressReporter reporter_;
+  CapacityReporter capacity_{context_, hosting_, replica_set_};
   HubService hubs_{context_, hosting_, replica_set_};
   DigestProducer digests_{context_.loop, replica_set_,
                           [this](const ReplicaDigest& digest) { reporter_.record_digest(digest); }};

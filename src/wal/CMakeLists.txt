@@ -1,2 +1,2 @@
-add_module(wal epochgraph_io)
+add_module(wal epochgraph_resources)
 target_link_libraries(wal_test PRIVATE epochgraph_simulator)

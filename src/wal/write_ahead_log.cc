@@ -6,6 +6,8 @@
 #include <algorithm>
 #include <optional>
 
+#include "resources/disk_budget.h"
+
 namespace epochgraph {
 namespace {
 
@@ -20,8 +22,6 @@ constexpr std::size_t kMaxSpareCount = 16;
 constexpr std::uint64_t kMaxSpareBytes = std::uint64_t{256} << 20;
 constexpr std::uint64_t kMaxSmallFrameBytes = std::uint64_t{64} << 10;
 constexpr std::uint64_t kMinSegmentsPerDisk = 64;
-// Spare segments go before the sequencers shorten their log, which is at twice the reserve.
-constexpr std::uint64_t kMinReserveFactorForSpares = 3;
 
 std::optional<std::uint64_t> parse_file_number(std::string_view name, std::string_view suffix) {
   std::uint64_t number = 0;
@@ -326,8 +326,11 @@ SegmentRange WriteAheadLog::get_segment_range() const {
 }
 
 bool WriteAheadLog::has_space_for_spares() const {
-  const std::optional<DiskSpace> disk = file_system_.read_disk_space(directory_);
-  return !disk || disk->available_bytes >= kMinReserveFactorForSpares * disk->get_reserve_bytes();
+  if (options_.disk == nullptr) return true;
+  options_.disk->measure_space();
+  // Spare segments go one reserve before the sequencers shorten their log.
+  const std::optional<DiskSpace> space = options_.disk->get_space();
+  return !space || options_.disk->has_room(DiskPriority::kOptional, space->get_reserve_bytes());
 }
 
 Status WriteAheadLog::remove_spare_segments() {

@@ -30,12 +30,16 @@
 
 namespace epochgraph {
 
+class DiskAccount;
+
 struct WalOptions {
   // A segment ends with the first frame that passes a random 75% to 100% of this size. It is
   // lowered on a small disk, because only whole segments are released.
   std::uint64_t segment_bytes = std::uint64_t{8} << 20;
   // From EventLoop::generate_random. Keeps record contents from imitating frame headers.
   std::uint64_t random_seed = 0;
+  // Decides whether spare segments fit. Null sets no limit. It outlives the log.
+  DiskAccount* disk = nullptr;
 };
 
 // The segment numbers [first, end).

@@ -74,34 +74,6 @@ def test_wal_is_released_although_no_checkpoint_fits(tmp_path: Path) -> None:
             time.sleep(0.1)
 
 
-@pytest.mark.xfail(strict=True, raises=BugIsPresent, reason="CRASH-76")
-def test_checkpoints_of_nodes_that_share_a_disk_fit(tmp_path: Path) -> None:
-    settings = {"retention_ms": 15_000}
-    options = {"partitions": 24, "storage_nodes": 3, "sequencers": 1, "gateways": 1}
-    with enter_mount_namespace(), Cluster(tmp_path / "cluster", settings, **options) as cluster:
-        cluster.stop_nodes()
-        directories = [Path(node["data_dir"]) for node in cluster.get_nodes("storage")]
-        move_to_new_disk(tmp_path / "disk", 256, directories)
-        cluster.start_nodes()
-        cluster.wait_until_healthy()
-        client = cluster.create_client()
-        label = {"id": "int", "props": {"note": "string"}, "index": ["note"]}
-        client.put_schema({"nodes": {"A": label}})
-        for seq in range(1, 2000, 10):
-            events = [upsert_node(("A", seq + i), note="x" * 10_000) for i in range(10)]
-            reply = client.post_events("upserts", events, seq, timeout_ms=5000)
-            if reply.status != 200:
-                break
-        assert "low on disk space" in str(reply.body)
-        # The checkpoints start once the horizon has passed the upserts.
-        for seq in range(1, 61):
-            events = [{"op": "delete_node", "label": "A", "id": 1}]
-            reply = client.post_events("deletes", events, seq, timeout_ms=10_000)
-            if "low on disk space" in str(reply.body):
-                raise BugIsPresent(reply.body)
-            time.sleep(1)
-
-
 NOTE_SCHEMA = {"nodes": {"A": {"id": "int", "props": {"note": "string"}}}}
 
 

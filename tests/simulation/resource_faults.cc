@@ -38,6 +38,8 @@ bool FaultInjector::limit_disk_space() {
   const std::uint64_t capacity_percent = random_.draw_integer(100, 150);
   for (const ServerId id : draw_one_or_all_servers()) {
     SimulatedDisk& disk = simulator_.get_server(id).disk;
+    // Servers with the same id count each other's claims.
+    disk.set_file_system_id(capacity_percent % 2 == 0 ? 1 + id.value % 2 : 0);
     disk.set_capacity(disk.count_used_bytes() * capacity_percent / 100);
     schedule_repair([&disk] { disk.set_capacity(std::nullopt); });
   }

@@ -285,7 +285,10 @@ class Scenario {
                              usage.byte_count);
           return false;
         }
-        return true;
+        const std::vector writers = server.get_context().disk_budget.list_writers();
+        if (writers.empty()) return true;
+        leak = fmt::format("{} still reserves disk space for {}", descriptor.name, writers[0]);
+        return false;
       };
       if (!run_until(is_released, kRecoveryTimeout))
         return history_.report_violation(ViolationKind::kLeakedReservation, leak);

@@ -12,12 +12,12 @@ HeadroomReporter::HeadroomReporter(const ServerContext& context, const Gateway& 
 }
 
 void HeadroomReporter::start_sample() {
-  const auto sample = std::make_shared<ResourceSample>();
+  const auto sample = std::make_shared<MemoryUsage>();
   context_.loop.run_on_worker(
       WorkerQueue::kCompute,
-      [sample, &memory = context_.memory] { sample->memory = memory.measure_usage(); },
+      [sample, &memory = context_.memory] { *sample = memory.measure_usage(); },
       [this, sample] {
-        send_report(compute_headroom(*sample, {}).memory);
+        send_report(compute_memory_headroom(*sample, {}));
         context_.loop.start_timer(kResourceSampleInterval, [this] { start_sample(); });
       });
 }

@@ -4,6 +4,7 @@
 
 #include "rpc/gateway_headroom.h"
 #include "rpc/message_types.h"
+#include "sequencer/sequencer_disk.h"
 
 namespace epochgraph {
 namespace {
@@ -44,12 +45,12 @@ HeadroomExchange::HeadroomExchange(const ServerContext& context, const EpochHist
     : context_(context),
       history_(history),
       progress_(progress),
-      sampler_(context.loop, context.memory, context.file_system,
-               context.data_directory + "/sequencer", [this] {
-                 return [this, epoch = history_.get_last_epoch()](const ResourceSample& sample) {
-                   publish_sample(sample, epoch);
-                 };
-               }) {
+      disk_(get_sequencer_disk(context)),
+      sampler_(context.loop, context.memory, disk_, [this] {
+        return [this, epoch = history_.get_last_epoch()](const MemoryUsage& usage) {
+          publish_sample(usage, epoch);
+        };
+      }) {
   context_.messenger.register_handler<MemberHeadroom>(
       [this](ServerId member, const MemberHeadroom& headroom) {
         progress_.record_member_headroom(member, headroom.report, context_.loop.get_time());
@@ -71,16 +72,34 @@ bool HeadroomExchange::is_memory_short() const {
   return context_.memory.get_spare_bytes(MemoryPriority::kLogCache) == 0;
 }
 
-void HeadroomExchange::publish_sample(const ResourceSample& sample, Epoch epoch) {
+void HeadroomExchange::update_disk_claims() {
+  snapshot_claim_.set_bytes(history_.get_state().estimate_snapshot_bytes());
+  const Catalog& catalog = history_.get_catalog();
+  if (catalog.version == Epoch() || catalog.cluster_version < kFourthClusterVersion) return;
+  const CapacityReport report{
+      .is_sequencer = true,
+      .file_system_id = disk_.get_space().value_or(DiskSpace()).file_system_id,
+      .claimed_bytes = disk_.get_claimed_bytes()};
+  for (const ServerId member : catalog.topology.get_sequencers()) {
+    if (report.file_system_id != 0 && member != context_.server_id)
+      context_.messenger.send_message(member, report);
+  }
+  CapacityTable& capacities = progress_.get_capacities();
+  capacities.record_report(context_.server_id, report);
+  const NeighborClaims neighbors =
+      capacities.sum_neighbor_claims(catalog.topology, context_.server_id, report.file_system_id);
+  disk_.set_neighbor_bytes(neighbors.claimed_bytes);
+}
+
+void HeadroomExchange::publish_sample(const MemoryUsage& usage, Epoch epoch) {
   const Topology& topology = history_.get_catalog().topology;
-  const LogAmplification amplification{kMemoryAmplification, kMemoryAmplification,
-                                       estimate_amplification(topology, context_.server_id).disk};
+  update_disk_claims();
   MemberHeadroom headroom{
-      {compute_headroom(sample, amplification, history_.get_state().estimate_snapshot_bytes()),
+      {{compute_memory_headroom(usage, {kMemoryAmplification, kMemoryAmplification}),
+        disk_.compute_headroom(estimate_amplification(topology, context_.server_id).disk)},
        epoch}};
   subtract_snapshot_buffers(history_.get_state().stream_bytes, headroom.report.resources.memory);
   progress_.record_member_headroom(context_.server_id, headroom.report, context_.loop.get_time());
-  progress_.set_local_disk(sample.disk);
   stream_states_.set_held_bytes(history_.get_state().stream_bytes);
   for (const ServerId member : topology.get_sequencers()) {
     if (member != context_.server_id) context_.messenger.send_message(member, headroom);

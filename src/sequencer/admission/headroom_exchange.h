@@ -28,11 +28,14 @@ class HeadroomExchange {
   void record_cached_bytes(std::uint64_t byte_count) { caches_.set_held_bytes(byte_count); }
 
  private:
-  void publish_sample(const ResourceSample& sample, Epoch epoch);
+  void update_disk_claims();
+  void publish_sample(const MemoryUsage& usage, Epoch epoch);
 
   const ServerContext& context_;
   const EpochHistory& history_;
   ProgressTable& progress_;
+  DiskAccount& disk_;
+  DiskReservation snapshot_claim_ = disk_.create_claim("the next snapshot");
   ResourceSampler sampler_;
   MemoryReservation caches_{context_.memory, MemoryConsumer::kSequencerCaches};
   MemoryReservation stream_states_{context_.memory, MemoryConsumer::kStreamStates};

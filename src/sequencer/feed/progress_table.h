@@ -9,7 +9,7 @@
 #include <optional>
 #include <vector>
 
-#include "io/file_system.h"
+#include "sequencer/admission/capacity_table.h"
 #include "sequencer/log/epoch_history.h"
 
 namespace epochgraph {
@@ -85,9 +85,8 @@ class ProgressTable {
   const RecordedHeadroom* find_storage_headroom(ServerId server) const;
   const RecordedHeadroom* find_member_headroom(ServerId member) const;
   const RecordedHeadroom* find_gateway_headroom(ServerId gateway) const;
-  // Of this member.
-  void set_local_disk(std::optional<DiskSpace> disk) { local_disk_ = disk; }
-  const std::optional<DiskSpace>& get_local_disk() const { return local_disk_; }
+  CapacityTable& get_capacities() { return capacities_; }
+  const CapacityTable& get_capacities() const { return capacities_; }
 
  private:
   struct ServerEntry {
@@ -115,7 +114,7 @@ class ProgressTable {
   absl::flat_hash_map<ServerId, RecordedHeadroom> storage_headrooms_;
   absl::flat_hash_map<ServerId, RecordedHeadroom> member_headrooms_;
   absl::flat_hash_map<ServerId, RecordedHeadroom> gateway_headrooms_;
-  std::optional<DiskSpace> local_disk_;
+  CapacityTable capacities_;
 };
 
 }  // namespace epochgraph

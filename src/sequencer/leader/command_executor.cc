@@ -13,6 +13,7 @@
 #include "sequencer/membership/identity_records.h"
 #include "sequencer/membership/member_updates.h"
 #include "sequencer/membership/membership.h"
+#include "sequencer/membership/replica_mover.h"
 
 namespace epochgraph {
 namespace {
@@ -140,9 +141,12 @@ Status CommandExecutor::execute_command(const AddServer& command) {
 }
 
 Status CommandExecutor::execute_command(const DrainServer& command) {
-  return change_topology([&](Topology& topology) {
-    return drain_server(topology, command.server,
-                        [&](ServerId member) { return is_member_caught_up(member); });
+  return change_topology([&](Topology& topology) -> Status {
+    const ServerDescriptor* server = topology.find_server(command.server);
+    if (server != nullptr && server->is_draining) return {};
+    RETURN_IF_ERROR(drain_server(topology, command.server,
+                                 [&](ServerId member) { return is_member_caught_up(member); }));
+    return check_drain_capacity(topology, progress, command.server, context.loop.get_time());
   });
 }
 

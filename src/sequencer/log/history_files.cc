@@ -6,6 +6,7 @@
 #include <algorithm>
 
 #include "resources/memory_budget.h"
+#include "sequencer/sequencer_disk.h"
 #include "wal/chunk_file.h"
 
 namespace epochgraph {
@@ -27,10 +28,6 @@ Result<std::string> read_history_file(FileSystem& file_system, const std::string
                       (*reader)->get_byte_count(), max_bytes);
   }
   return read_checked_file(file_system, path, kHistoryFormat);
-}
-
-bool is_disk_short(const std::optional<DiskSpace>& disk) {
-  return disk && disk->available_bytes < 2 * disk->get_reserve_bytes();
 }
 
 }  // namespace
@@ -65,15 +62,19 @@ void HistoryFiles::load_files() {
   for (const Epoch epoch : epochs) (void)context_.file_system.remove_file(get_path(epoch));
 }
 
-void HistoryFiles::store_epochs(const TrimPoint& point, const std::optional<DiskSpace>& disk) {
+void HistoryFiles::store_epochs(const TrimPoint& point) {
   const Epoch epoch = point.state->position.epoch;
   if (epoch <= history_.get_state().horizon || is_disk_short(disk)) return;
   std::optional<std::string> bytes = history_.encode_trimmed_epochs(point);
   if (!bytes) return;
+  Result<DiskReservation> reservation = get_sequencer_disk(context_).reserve_bytes(
+      DiskPriority::kOptional, "a history file", bytes->size());
+  if (!reservation) return;
   stored_epochs_.insert(epoch);
   context_.loop.run_on_worker(
       WorkerQueue::kBulk,
-      [&file_system = context_.file_system, path = get_path(epoch), bytes = *std::move(bytes)] {
+      [&file_system = context_.file_system, path = get_path(epoch), bytes = *std::move(bytes),
+       reservation = *std::move(reservation)] {
         const Status status = write_checked_file(file_system, path, kHistoryFormat, bytes);
         if (status) return;
         spdlog::warn("cannot store the trimmed epochs: {}", status.get_error().message);
@@ -82,9 +83,10 @@ void HistoryFiles::store_epochs(const TrimPoint& point, const std::optional<Disk
       [] {});
 }
 
-void HistoryFiles::remove_files(const std::optional<DiskSpace>& disk) {
+void HistoryFiles::remove_files() {
+  const bool is_disk_short = !get_sequencer_disk(context_).has_room(DiskPriority::kOptional);
   while (!stored_epochs_.empty() &&
-         (*stored_epochs_.begin() <= history_.get_state().horizon || is_disk_short(disk))) {
+         (*stored_epochs_.begin() <= history_.get_state().horizon || is_disk_short)) {
     // The next start removes the file if this fails.
     context_.loop.run_on_worker(
         WorkerQueue::kBulk,

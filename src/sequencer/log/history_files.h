@@ -24,9 +24,9 @@ class HistoryFiles {
   // the disk, so it is for start-up.
   void load_files();
   // Call before each trim. Stores what it will remove, on WorkerQueue::kBulk.
-  void store_epochs(const TrimPoint& point, const std::optional<DiskSpace>& disk);
-  // Removes the files that the horizon has passed, or all of them if `disk` is short of space.
-  void remove_files(const std::optional<DiskSpace>& disk);
+  void store_epochs(const TrimPoint& point);
+  // Removes the files that the horizon has passed, or all of them if the disk is short of space.
+  void remove_files();
 
  private:
   std::string get_path(Epoch epoch) const;

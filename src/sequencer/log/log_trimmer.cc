@@ -4,7 +4,6 @@
 #include <ranges>
 #include <utility>
 
-#include "resources/resource_sampler.h"
 #include "rpc/metadata/source_streams.h"
 
 namespace epochgraph {
@@ -32,7 +31,7 @@ void LogTrimmer::trim_log(MonotonicTime now) {
   const Epoch safe_epoch =
       std::min({history_.get_state().closed_epoch, restart_epoch, previous_restart_epoch_});
   previous_restart_epoch_ = restart_epoch;
-  history_files_.remove_files(progress_.get_local_disk());
+  history_files_.remove_files();
   if (driver_.is_trimming()) return;
   // The previous definition may hold a password in plain text, or under a retired secret.
   if (detect_definition_change()) next_retirement_time_.reset();
@@ -59,7 +58,7 @@ void LogTrimmer::trim_log(MonotonicTime now) {
     next_retirement_time_ = now + erasure_interval;
     driver_.retire_segments();
   }
-  history_files_.store_epochs(*point, progress_.get_local_disk());
+  history_files_.store_epochs(*point);
   driver_.trim_log(point->index, point->state, [this, point = *point](std::size_t snapshot_bytes) {
     if (std::exchange(has_new_definition_, false))
       retired_index_ = driver_.get_member().get_log().get_last_index();
@@ -74,13 +73,9 @@ std::uint64_t LogTrimmer::compute_min_released_bytes() const {
   const std::uint64_t log_bytes = history_.get_last_record().end_offset -
                                   history_.get_record(history_.get_first_index()).end_offset;
   if (std::cmp_greater_equal(log_bytes, settings_.max_log_bytes / 4 * 3)) return 0;
-  const std::optional<DiskSpace>& disk = progress_.get_local_disk();
-  if (!disk) return snapshot_bytes_;
   const std::uint64_t next_snapshot_bytes = history_.get_state().estimate_snapshot_bytes();
-  const bool is_near_reserve =
-      disk->available_bytes < disk->get_reserve_bytes() + 2 * next_snapshot_bytes;
-  const bool has_room_for_snapshot =
-      disk->available_bytes >= next_snapshot_bytes + get_min_free_disk_bytes(*disk);
+  const bool is_near_reserve = !disk_.has_room(DiskPriority::kGrowth, next_snapshot_bytes);
+  const bool has_room_for_snapshot = disk_.has_room(DiskPriority::kCheckpoint, next_snapshot_bytes);
   return is_near_reserve && has_room_for_snapshot ? snapshot_bytes_ / kMaxWriteAmplification
                                                   : snapshot_bytes_;
 }
@@ -121,8 +116,9 @@ raft::LogIndex LogTrimmer::compute_retained_index(MonotonicTime now) {
                                   std::uint64_t snapshot_bytes = 0) {
     const std::uint64_t max_bytes =
         static_cast<std::uint64_t>(settings_.max_log_bytes) / 100 * max_log_percent;
-    const std::optional<DiskSpace>& disk = progress_.get_local_disk();
+    std::optional<DiskSpace> disk = disk_.get_space();
     if (!disk) return max_bytes;
+    disk->available_bytes -= std::min(disk->available_bytes, disk_.get_foreign_bytes());
     const std::uint64_t usable_bytes = last.end_offset -
                                        history_.get_record(history_.get_first_index()).end_offset +
                                        disk->available_bytes;

@@ -15,6 +15,7 @@
 #include <optional>
 #include <utility>
 
+#include "resources/disk_budget.h"
 #include "sequencer/feed/progress_table.h"
 #include "sequencer/log/history_files.h"
 #include "sequencer/log/raft_driver.h"
@@ -24,12 +25,13 @@ namespace epochgraph {
 class LogTrimmer {
  public:
   LogTrimmer(const SequencerSettings& settings, RaftDriver& driver, EpochHistory& history,
-             const ProgressTable& progress, HistoryFiles& history_files)
+             const ProgressTable& progress, HistoryFiles& history_files, const DiskAccount& disk)
       : settings_(settings),
         driver_(driver),
         history_(history),
         progress_(progress),
-        history_files_(history_files) {}
+        history_files_(history_files),
+        disk_(disk) {}
 
   // Call about once a second.
   void trim_log(MonotonicTime now);
@@ -57,6 +59,7 @@ class LogTrimmer {
   EpochHistory& history_;
   const ProgressTable& progress_;
   HistoryFiles& history_files_;
+  const DiskAccount& disk_;
   std::map<std::pair<PartitionId, ServerId>, LogLease> leases_;
   std::optional<MonotonicTime> next_retirement_time_;
   raft::LogIndex checked_index_ = 0;  // By detect_definition_change.

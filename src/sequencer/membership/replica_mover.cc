@@ -9,6 +9,8 @@
 #include <tuple>
 #include <utility>
 
+#include "sequencer/membership/move_capacity.h"
+
 namespace epochgraph {
 namespace {
 
@@ -19,6 +21,7 @@ constexpr Duration kBlockedTargetPenalty = 300s;
 constexpr Duration kMaxReportAge = 1s;
 // A copy waits for memory at an eighth of the reserve, plus at most this charge for its next batch.
 constexpr std::uint64_t kCopyStepBytes = std::uint64_t{16} << 20;
+constexpr int kUnlimited = std::numeric_limits<int>::max();
 
 // The replicas of each server, as they will be after the running moves.
 class LoadTable {
@@ -72,6 +75,42 @@ class LoadTable {
   const Topology& topology_;
   std::map<ServerId, int> replica_counts_;
 };
+
+bool is_server_lost(const ProgressTable& progress, const SequencerSettings& settings,
+                    ServerId server, MonotonicTime now) {
+  return settings.rebuild_delay_ms > 0 && !progress.is_reporting(server, now) &&
+         progress.get_silence(server, now) >= std::chrono::milliseconds(settings.rebuild_delay_ms);
+}
+
+// Describes a replica of `source` that only its size keeps from moving to a server that has fewer
+// than `replica_limit` replicas.
+std::optional<std::string> describe_oversized_replica(const Topology& topology,
+                                                      const ProgressTable& progress,
+                                                      ServerId source, int replica_limit,
+                                                      MonotonicTime now) {
+  const LoadTable loads(topology);
+  for (const PartitionId partition : topology.get_hosted_partitions(source)) {
+    const PartitionPlacement& placement = topology.partitions[partition.value];
+    if (!placement.learners.empty()) continue;
+    const auto find_shortage = [&](ServerId server) {
+      return describe_shortage(topology, progress, partition, server,
+                               !progress.is_reporting(source, now));
+    };
+    const auto is_candidate = [&](ServerId server) {
+      return loads.get_replica_count(server) < replica_limit;
+    };
+    const auto has_room = [&](ServerId server) {
+      return is_candidate(server) && !find_shortage(server);
+    };
+    const std::optional<ServerId> target = loads.choose_target(placement, source, is_candidate);
+    if (!target || loads.choose_target(placement, source, has_room)) continue;
+    return fmt::format(
+        "its replica of partition {} fits on no other node ({}); add or enlarge a node, or delete "
+        "data",
+        partition, *find_shortage(*target));
+  }
+  return std::nullopt;
+}
 
 class MovePlanner {
  public:
@@ -142,8 +181,6 @@ class MovePlanner {
   }
 
  private:
-  static constexpr int kUnlimited = std::numeric_limits<int>::max();
-
   // `get_target_limit` returns how many replicas the target of a move from a server may then have.
   void start_moves_up_to(LoadTable& loads, absl::FunctionRef<int(ServerId)> get_target_limit) {
     for (PartitionId partition; partition.value < topology_.partitions.size(); ++partition) {
@@ -162,8 +199,10 @@ class MovePlanner {
           // The copy would take the memory or disk space that the target's other replicas need for
           // deletes. Only the loss of a replica justifies that.
           target = loads.choose_target(placement, source, [&](ServerId server) {
-            return is_live(server) && (!is_live(source) || !lacks_room(server) ||
-                                       loads.get_replica_count(server) == 0);
+            return is_live(server) &&
+                   (!is_live(source) || !lacks_room(server) ||
+                    loads.get_replica_count(server) == 0) &&
+                   can_hold(server, placement, !is_live(source));
           });
         }
         if (target && redirected_partitions_.contains(partition))
@@ -187,8 +226,8 @@ class MovePlanner {
   std::optional<ServerId> choose_target_with_room(const LoadTable& loads,
                                                   const PartitionPlacement& placement,
                                                   ServerId source) const {
-    return loads.choose_target(
-        placement, source, [&](ServerId server) { return is_live(server) && !lacks_room(server); });
+    return loads.choose_target(placement, source,
+                               [&](ServerId server) { return is_fit_target(server, placement); });
   }
   bool has_better_target(const PartitionPlacement& placement) const {
     const ServerId learner = placement.learners.front();
@@ -208,8 +247,7 @@ class MovePlanner {
                                                   const PartitionPlacement& placement,
                                                   ServerId source, int replica_limit) const {
     return loads.choose_target(placement, source, [&](ServerId server) {
-      return is_live(server) && !lacks_room(server) &&
-             loads.get_replica_count(server) < replica_limit &&
+      return is_fit_target(server, placement) && loads.get_replica_count(server) < replica_limit &&
              !progress_.has_blocked_replica(server, kBlockedTargetPenalty, now_);
     });
   }
@@ -234,6 +272,17 @@ class MovePlanner {
     }
     return choose_unblocked_target(loads, placement, source, limit).has_value();
   }
+  // `placement` is an element of `topology_`.
+  bool can_hold(ServerId server, const PartitionPlacement& placement,
+                bool replaces_lost_replica) const {
+    const PartitionId partition(
+        static_cast<std::uint32_t>(&placement - topology_.partitions.data()));
+    return !describe_shortage(topology_, progress_, partition, server, replaces_lost_replica);
+  }
+  bool is_fit_target(ServerId server, const PartitionPlacement& placement) const {
+    return is_live(server) && !lacks_room(server) &&
+           can_hold(server, placement, /*replaces_lost_replica=*/false);
+  }
   bool lacks_room(ServerId server) const {
     const RecordedHeadroom* headroom = progress_.find_storage_headroom(server);
     const auto is_below_reserve = [](const Headroom& resource) {
@@ -253,19 +302,14 @@ class MovePlanner {
   ServerId choose_largest_target(const LoadTable& loads, const PartitionPlacement& placement,
                                  ServerId source, ServerId target, int replica_limit) const {
     const auto is_larger = [&](ServerId server) {
-      return is_live(server) && !lacks_room(server) &&
-             loads.get_replica_count(server) < replica_limit &&
+      return is_fit_target(server, placement) && loads.get_replica_count(server) < replica_limit &&
              get_memory_limit(server) > get_memory_limit(target);
     };
     while (const auto larger = loads.choose_target(placement, source, is_larger)) target = *larger;
     return target;
   }
   bool is_live(ServerId server) const { return progress_.is_reporting(server, now_); }
-  bool is_lost(ServerId server) const {
-    const Duration rebuild_delay = std::chrono::milliseconds(settings_.rebuild_delay_ms);
-    return settings_.rebuild_delay_ms > 0 && !is_live(server) &&
-           progress_.get_silence(server, now_) >= rebuild_delay;
-  }
+  bool is_lost(ServerId server) const { return is_server_lost(progress_, settings_, server, now_); }
   bool has_serving_replica(PartitionId partition) const {
     return std::ranges::any_of(topology_.partitions[partition.value].replicas, [&](ServerId id) {
       return progress_.get_replica(partition, id, now_).state == ReplicaState::kServing;
@@ -293,6 +337,32 @@ std::optional<Topology> plan_moves(const Topology& current, const ProgressTable&
   planner.start_moves(rebalance_duration);
   if (topology == current) return std::nullopt;
   return topology;
+}
+
+Status check_drain_capacity(const Topology& topology, const ProgressTable& progress,
+                            ServerId source, MonotonicTime now) {
+  const auto cause = describe_oversized_replica(topology, progress, source, kUnlimited, now);
+  if (!cause) return {};
+  return make_error(ErrorCode::kInvalidRequest, "cannot drain {}: {}",
+                    topology.find_server(source)->name, *cause);
+}
+
+std::vector<std::string> describe_waiting_moves(const Topology& topology,
+                                                const ProgressTable& progress,
+                                                const SequencerSettings& settings,
+                                                MonotonicTime now) {
+  std::vector<std::string> problems;
+  for (const ServerDescriptor& server : topology.servers) {
+    if (!server.is_storage ||
+        !(server.is_draining || is_server_lost(progress, settings, server.id, now)))
+      continue;
+    const int limit = server.is_draining ? kUnlimited : LoadTable(topology).get_max_replica_count();
+    if (const auto cause = describe_oversized_replica(topology, progress, server.id, limit, now)) {
+      problems.push_back(fmt::format(
+          "the {} of {} waits: {}", server.is_draining ? "drain" : "rebuild", server.name, *cause));
+    }
+  }
+  return problems;
 }
 
 std::optional<PartitionId> find_immovable_partition(const Topology& topology) {

@@ -6,6 +6,8 @@
 #pragma once
 
 #include <optional>
+#include <string>
+#include <vector>
 
 #include "model/catalog.h"
 #include "sequencer/feed/progress_table.h"
@@ -23,5 +25,15 @@ std::optional<Topology> plan_moves(const Topology& current, const ProgressTable&
 
 // A partition with a replica on a draining server that no other server could take.
 std::optional<PartitionId> find_immovable_partition(const Topology& topology);
+
+// Fails if a replica of the draining server `source` fits on none of the servers that could take
+// it.
+Status check_drain_capacity(const Topology& topology, const ProgressTable& progress,
+                            ServerId source, MonotonicTime now);
+// One problem for each draining or lost server that has such a replica.
+std::vector<std::string> describe_waiting_moves(const Topology& topology,
+                                                const ProgressTable& progress,
+                                                const SequencerSettings& settings,
+                                                MonotonicTime now);
 
 }  // namespace epochgraph

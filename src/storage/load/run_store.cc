@@ -32,11 +32,13 @@ void record_durable_part(const format::RunPartHeader& header, StoredRuns& stored
       std::accumulate(header.piece_sizes.begin(), header.piece_sizes.end(), stored.byte_count);
 }
 
-Status append_within_reserve(FileSystem& file_system, const std::string& directory, RunFile& file,
+Status append_within_reserve(DiskAccount& disk, RunFile& file,
                              std::span<const OwnedRunPart> parts) {
   std::uint64_t byte_count = 0;
   for (const OwnedRunPart& part : parts) byte_count += part.bytes.size();
-  RETURN_IF_ERROR(check_disk_reserve(file_system.read_disk_space(directory), byte_count));
+  disk.measure_space();
+  const auto reservation = disk.reserve_bytes(DiskPriority::kGrowth, "a load's runs", byte_count);
+  RETURN_IF_ERROR(reservation);
   return file.append_segment(parts);
 }
 
@@ -188,9 +190,9 @@ void RunStore::write_segment(PartitionState& state) {
   for (const OwnedRunPart& part : state.buffered_parts) headers.push_back(part.header);
   run_for_result(
       context_.loop, WorkerQueue::kBulk,
-      [&file_system = context_.file_system, directory = context_.directory, file = state.file,
+      [&disk = context_.disk, file = state.file,
        parts = std::exchange(state.buffered_parts, {})]() mutable {
-        return append_within_reserve(file_system, directory, *file, std::exchange(parts, {}));
+        return append_within_reserve(disk, *file, std::exchange(parts, {}));
       },
       state.scope.wrap_task([this, &state, headers = std::move(headers)](const Status& status) {
         if (!status && !is_disk_full(status.get_error()))
@@ -217,14 +219,6 @@ void RunStore::finish_flush() {
   }
   schedule_flush();
   on_change_();
-}
-
-Status check_disk_reserve(const std::optional<DiskSpace>& disk, std::uint64_t byte_count) {
-  if (!disk || disk->available_bytes >= disk->get_reserve_bytes() + byte_count) return {};
-  return Error{ErrorCode::kLimitExceeded,
-               fmt::format("the disk has {} free bytes, and needs {} beyond its reserve of {}",
-                           disk->available_bytes, byte_count, disk->get_reserve_bytes()),
-               {{std::string(kDiskFullField), 1}}};
 }
 
 Result<bool> remove_run_files(FileSystem& file_system, const std::string& storage_directory,

@@ -79,9 +79,6 @@ class RunStore {
   TaskScope scope_;
 };
 
-// Fails with kLimitExceeded and is_disk_full unless `byte_count` bytes fit beside the reserve.
-Status check_disk_reserve(const std::optional<DiskSpace>& disk, std::uint64_t byte_count);
-
 // Removes the run files of the loads that began up to `max_epoch`, except `kept_paths`. Blocks on
 // the disk. Returns true if a later load has files.
 Result<bool> remove_run_files(FileSystem& file_system, const std::string& storage_directory,

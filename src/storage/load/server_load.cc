@@ -248,7 +248,7 @@ void ServerLoad::start_partition_build(PartitionId partition) {
                            store_.find_runs(partition)->byte_count,
                            (context_.loop.get_time() - start_time) / 1ms);
               PartitionState& state = partitions_.at(partition);
-              state.checkpoint_bytes = built->partition->get_graph_used_bytes() +
+              state.checkpoint_bytes = built->partition->estimate_checkpoint_bytes() +
                                        replicated_pin_->get_store()->estimate_checkpoint_bytes();
               state.graph = std::move(built->partition);
               state.state_hash = built->state_hash;
@@ -272,9 +272,9 @@ void ServerLoad::advance_install(PartitionId partition, PartitionState& state) {
     return finish_install(partition, nullptr);
   }
   // Each checkpoint frees its runs, so a disk that is nearly full takes them one at a time.
-  const std::optional<DiskSpace>& disk = context_.disk_space;
-  const bool has_space = checkpoint_count_ == 0 || !disk ||
-                         disk->available_bytes / 2 >= checkpoint_bytes_ + state.checkpoint_bytes;
+  const bool has_space = checkpoint_count_ == 0 ||
+                         context_.disk.has_room(DiskPriority::kCheckpoint,
+                                                2 * (checkpoint_bytes_ + state.checkpoint_bytes));
   if (state.graph && resource_status_ && has_space && checkpoint_count_ < kMaxCheckpointCount)
     write_checkpoint(partition, state);
 }
@@ -282,7 +282,7 @@ void ServerLoad::advance_install(PartitionId partition, PartitionState& state) {
 void ServerLoad::write_checkpoint(PartitionId partition, PartitionState& state) {
   ++checkpoint_count_;
   checkpoint_bytes_ += state.checkpoint_bytes;
-  auto write_file = [graph = std::move(state.graph), commit = *commit_,
+  auto write_file = [graph = std::move(state.graph), commit = *commit_, &disk = context_.disk,
                      &file_system = context_.file_system,
                      directory = context_.get_checkpoint_directory()]() mutable {
     const Epoch epoch = commit.position.epoch;
@@ -290,8 +290,8 @@ void ServerLoad::write_checkpoint(PartitionId partition, PartitionState& state) 
       graph->apply_epoch(epoch, commit.timestamp, commit.catalog, {});
       graph->advance_horizon(epoch);
     }
-    Status status = write_checkpoint_file(
-        file_system, directory, {graph->get_id(), commit.position}, *graph, /*checks_space=*/true);
+    Status status = write_checkpoint_file(file_system, directory,
+                                          {graph->get_id(), commit.position}, *graph, &disk);
     return std::pair(std::move(status), std::move(graph));
   };
   run_for_result(context_.loop, WorkerQueue::kLargeInput, std::move(write_file),
@@ -355,7 +355,8 @@ std::uint64_t ServerLoad::estimate_install_disk_bytes() const {
 
 LoadReport ServerLoad::make_report(const LoadReportRequest& request) const {
   LoadReport report{request.request_id};
-  const Status disk_status = check_disk_reserve(context_.disk_space, estimate_install_disk_bytes());
+  const Status disk_status = context_.disk.check_room(DiskPriority::kGrowth, "a load's checkpoints",
+                                                      estimate_install_disk_bytes());
   for (const auto& [partition, state] : partitions_) {
     ReplicaLoadReport replica{partition, store_.find_runs(partition)->totals};
     if (disk_status && has_all_runs(partition) && has_all_runs(kReplicatedSliceId))

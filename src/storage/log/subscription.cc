@@ -14,9 +14,6 @@ namespace {
 
 // Bounds the apply queue, and the size of a catch-up write that a live epoch can wait behind.
 constexpr std::uint64_t kWindowBytes = std::uint64_t{4} << 20;
-// A checkpoint leaves get_min_free_disk_bytes. The rest is for the records that never wait: empty
-// epochs, and those that block closing.
-constexpr std::uint64_t kMinFreeDiskFactor = 2;
 // Buffered epochs that wait only for their write may take this much of the memory reserve.
 constexpr std::uint64_t kMaxPendingSpillBytes = std::uint64_t{32} << 20;
 constexpr Duration kMinTrialInterval = 100ms;
@@ -228,18 +225,15 @@ bool Subscription::is_blocking_close(Epoch epoch, const EpochDelivery& delivery)
 }
 
 bool Subscription::has_disk_space(std::uint64_t byte_count) const {
-  const std::optional<DiskSpace>& disk = context_.disk_space;
-  return !disk || disk->available_bytes >= byte_count + context_.checkpoint_bytes +
-                                               kMinFreeDiskFactor * get_min_free_disk_bytes(*disk) +
-                                               dependencies_.wal.get_unsynced_bytes();
+  return context_.disk.has_room(DiskPriority::kLog,
+                                byte_count + dependencies_.wal.get_unsynced_bytes());
 }
 
 bool Subscription::try_charge_disk(Epoch epoch, std::uint64_t epoch_bytes,
                                    const EpochDelivery& delivery) {
-  std::optional<DiskSpace>& disk = context_.disk_space;
-  if (!disk || epoch_bytes == 0 || is_buffering_) return true;
+  if (epoch_bytes == 0 || is_buffering_) return true;
   if (is_blocking_close(epoch, delivery) || has_disk_space(epoch_bytes)) {
-    disk->available_bytes -= std::min(disk->available_bytes, epoch_bytes);
+    context_.disk.record_written_bytes(epoch_bytes);
     return true;
   }
   // Each further attempt learns the horizon, up to which checkpoints release the WAL.

@@ -49,13 +49,21 @@ Result<std::unique_ptr<Partition>> finish_checkpoint(CheckpointLoader& loader,
 }
 
 CheckpointFileWriter::CheckpointFileWriter(FileSystem& file_system, std::string directory,
-                                           CheckpointHeader header)
+                                           CheckpointHeader header, DiskAccount* disk)
     : file_system_(file_system),
       directory_(std::move(directory)),
       header_(header),
+      disk_(disk),
       name_(format_name(header)) {}
 
 Status CheckpointFileWriter::append_batch(std::string_view batch) {
+  std::optional<DiskReservation> reservation;
+  if (disk_ != nullptr) {
+    disk_->measure_space();
+    auto reserved = disk_->reserve_bytes(DiskPriority::kCheckpoint, "a checkpoint", batch.size());
+    RETURN_IF_ERROR(reserved);
+    reservation.emplace(*std::move(reserved));
+  }
   if (!file_) {
     auto file =
         ChunkFileWriter::create_file(file_system_, directory_ + "/" + name_, kCheckpointFormat);
@@ -78,30 +86,18 @@ Status CheckpointFileWriter::abandon_checkpoint() {
   return file_system_.remove_file(fmt::format("{}/{}{}", directory_, name_, kTemporaryFileSuffix));
 }
 
-Status check_checkpoint_space(FileSystem& file_system, const std::string& directory,
-                              std::uint64_t byte_count) {
-  const std::optional<DiskSpace> disk = file_system.read_disk_space(directory);
-  if (!disk || disk->available_bytes >= byte_count + get_min_free_disk_bytes(*disk)) return {};
-  Error error = make_error(ErrorCode::kIoError, "{} has only {} bytes of free disk space",
-                           directory, disk->available_bytes);
-  error.fields.push_back({std::string(kDiskFullField), 1});
-  return error;
-}
-
 Status write_checkpoint_file(FileSystem& file_system, const std::string& directory,
                              const CheckpointHeader& header, const Partition& partition,
-                             bool checks_space) {
+                             DiskAccount* disk) {
   constexpr WorkBudget kChunkBudget = 10'000;
   constexpr std::size_t kBatchBytes = std::size_t{1} << 20;
-  CheckpointFileWriter file(file_system, directory, header);
+  CheckpointFileWriter file(file_system, directory, header, disk);
   CheckpointWriter writer(partition, header.position.epoch);
   Status status;
   for (std::string batch; status && !writer.is_done(); batch.clear()) {
     while (!writer.is_done() && batch.size() < kBatchBytes)
       ByteWriter(batch).write_string(writer.write_chunk(kChunkBudget));
-    if (checks_space)
-      status = check_checkpoint_space(file_system, get_parent_directory(directory), batch.size());
-    if (status) status = file.append_batch(batch);
+    status = file.append_batch(batch);
   }
   if (status) status = file.commit_checkpoint();
   // The next start removes the file if this fails.

@@ -10,6 +10,7 @@
 #include <vector>
 
 #include "graph/checkpoint/checkpoint.h"
+#include "resources/disk_budget.h"
 #include "rpc/log_messages.h"
 #include "wal/chunk_file.h"
 
@@ -27,8 +28,9 @@ Result<std::unique_ptr<Partition>> finish_checkpoint(CheckpointLoader& loader,
 
 class CheckpointFileWriter {
  public:
-  // Does no I/O.
-  CheckpointFileWriter(FileSystem& file_system, std::string directory, CheckpointHeader header);
+  // Does no I/O. Each batch is reserved in `disk`, unless that is null.
+  CheckpointFileWriter(FileSystem& file_system, std::string directory, CheckpointHeader header,
+                       DiskAccount* disk = nullptr);
 
   Status append_batch(std::string_view batch);
   // Makes the file the partition's only checkpoint. Requires at least one batch.
@@ -40,18 +42,16 @@ class CheckpointFileWriter {
   FileSystem& file_system_;
   std::string directory_;
   CheckpointHeader header_;
+  DiskAccount* disk_;
   std::string name_;
   std::unique_ptr<ChunkFileWriter> file_;
 };
 
-// Fails with is_disk_full unless `byte_count` more bytes leave get_min_free_disk_bytes.
-Status check_checkpoint_space(FileSystem& file_system, const std::string& directory,
-                              std::uint64_t byte_count);
 // Writes and commits the checkpoint of `header`, or leaves no file. No other thread may change
-// `partition` meanwhile. With `checks_space`, each batch must pass check_checkpoint_space.
+// `partition` meanwhile. `disk` is as in CheckpointFileWriter.
 Status write_checkpoint_file(FileSystem& file_system, const std::string& directory,
                              const CheckpointHeader& header, const Partition& partition,
-                             bool checks_space);
+                             DiskAccount* disk);
 
 class CheckpointFileReader {
  public:

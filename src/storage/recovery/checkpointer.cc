@@ -4,8 +4,6 @@
 
 #include <algorithm>
 
-#include "resources/resource_sampler.h"
-
 namespace epochgraph::storage {
 namespace {
 
@@ -28,11 +26,6 @@ constexpr Duration kMaxPause = 2s;
 constexpr std::uint64_t kMinFreedDivisor = 16;
 
 std::uint64_t draw_threshold_percent(EventLoop& loop) { return 100 + loop.generate_random() % 50; }
-
-// Early enough that a round normally ends before the throttle stops ingestion.
-bool is_near_reserve(const DiskSpace& disk, std::uint64_t checkpoint_bytes) {
-  return disk.available_bytes < 2 * disk.get_reserve_bytes() + checkpoint_bytes;
-}
 
 }  // namespace
 
@@ -89,8 +82,9 @@ Checkpointer::WalSizes Checkpointer::compute_wal_sizes() const {
 }
 
 bool Checkpointer::is_disk_short(const WalSizes& sizes) const {
-  const std::optional<DiskSpace>& disk = context_.disk_space;
-  if (!disk || !is_near_reserve(*disk, replica_set_.estimate_checkpoint_bytes())) return false;
+  // Early enough that a round normally ends before the throttle stops ingestion.
+  const std::optional<DiskSpace> disk = context_.disk.get_space();
+  if (!disk || context_.disk.has_room(DiskPriority::kOptional)) return false;
   // Deletes free the space of a checkpoint only through the next one.
   std::uint64_t freed_bytes = sizes.releasable_bytes;
   for (const auto& [partition, replica] : replica_set_.get_replicas()) {
@@ -149,7 +143,7 @@ void Checkpointer::check_wal_size() {
     wal_.retire_segments();
   }
   // Removes the spare segments.
-  if (context_.disk_space && is_near_reserve(*context_.disk_space, 0)) trim_wal();
+  if (!context_.disk.has_room(DiskPriority::kOptional)) trim_wal();
   const WalSizes sizes = compute_wal_sizes();
   const bool needs_space = is_disk_short(sizes);
   is_overdue_ = needs_space || sizes.releasable_bytes > get_max_wal_bytes();
@@ -223,7 +217,7 @@ void Checkpointer::start_next_checkpoint() {
                                         make_checkpoint_slice_writer(*replica, epoch));
     file_ = std::make_shared<CheckpointFileWriter>(
         context_.file_system, context_.get_checkpoint_directory(),
-        CheckpointHeader{replica->get_id(), epoch_.position});
+        CheckpointHeader{replica->get_id(), epoch_.position}, &context_.disk);
     written_bytes_ = 0;
     start_wal_position_ = wal_.get_end_position();
     write_next_batch();
@@ -245,9 +239,7 @@ void Checkpointer::write_next_batch() {
     rate_limiter_.set_suspended(is_behind_schedule());
     run_for_result(
         context_.loop, WorkerQueue::kBulk,
-        [file = file_, batch = std::move(batch), is_last, &file_system = context_.file_system,
-         directory = context_.directory]() -> Status {
-          RETURN_IF_ERROR(check_checkpoint_space(file_system, directory, batch.size()));
+        [file = file_, batch = std::move(batch), is_last]() -> Status {
           RETURN_IF_ERROR(file->append_batch(batch));
           return is_last ? file->commit_checkpoint() : Status();
         },

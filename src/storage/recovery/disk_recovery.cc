@@ -80,7 +80,8 @@ Status DiskRecovery::tolerate_corruption(const Error& error,
 void DiskRecovery::open_wal() {
   const WalOptions options{
       .segment_bytes = static_cast<std::uint64_t>(context_.settings.wal_segment_bytes),
-      .random_seed = context_.loop.generate_random()};
+      .random_seed = context_.loop.generate_random(),
+      .disk = &context_.disk};
   run_for_result(
       context_.loop, WorkerQueue::kLog,
       [&file_system = context_.file_system, directory = context_.get_wal_directory(), options] {
@@ -286,7 +287,8 @@ void DiskRecovery::continue_replay() {
 }
 
 void DiskRecovery::plan_wal_release() {
-  const std::optional<DiskSpace> disk = context_.file_system.read_disk_space(context_.directory);
+  context_.disk.measure_space();
+  const std::optional<DiskSpace> disk = context_.disk.get_space();
   if (!disk || disk->available_bytes >= disk->get_reserve_bytes() / 4) return;
   std::uint64_t checkpoint_bytes = 0;
   for (const auto& [partition, replica] : replicas_) {

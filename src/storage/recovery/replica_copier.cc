@@ -114,7 +114,7 @@ void ReplicaCopier::handle_batch(const TransferBatch& batch) {
     const CheckpointHeader header{request_.partition, position_};
     sink_.reset(new Sink{
         header,
-        {context_.file_system, context_.get_checkpoint_directory(), header},
+        {context_.file_system, context_.get_checkpoint_directory(), header, &context_.disk},
         CheckpointLoader({.may_extend_indexes = std::bind_front(
                               &MemoryGuard::try_charge_index_bytes, &context_.memory_guard)}),
         Status()});

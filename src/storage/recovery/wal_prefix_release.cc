@@ -13,9 +13,10 @@ Result<std::uint64_t> release_wal_prefix(const StorageContext& context,
   for (const ReplicaPtr& replica : replicas) {
     const RetainedEpoch retained = replica->find_retained_epoch(horizon);
     if (retained.position.epoch > replica->get_checkpoint().position.epoch) {
+      // A replay writes no WAL, so its checkpoint may take the last free bytes.
       RETURN_IF_ERROR(write_checkpoint_file(context.file_system, directory,
                                             {replica->get_id(), retained.position},
-                                            replica->get_partition(), /*checks_space=*/false));
+                                            replica->get_partition(), /*disk=*/nullptr));
       replica->record_checkpoint(retained);
     }
     const RetainedEpoch& checkpoint = replica->get_checkpoint();

@@ -74,9 +74,20 @@ void MembershipClient::add_node(const ServerDescriptor& server) {
   fmt::print("Added {}.\n", server.name);
 }
 
+std::string MembershipClient::fetch_drain_problem(const std::string& name) {
+  const JsonDocument status(send_request({"GET", "/v1/status"}));
+  for (const JsonElement problem : get_array(status["problems"])) {
+    const std::string_view text = problem.get_string().value();
+    if (text.starts_with(fmt::format("the drain of {} waits", name))) return std::string(text);
+  }
+  return "";
+}
+
 void MembershipClient::drain_node(const std::string& name, bool should_wait) {
   get_or_throw(send_change({"POST", get_node_path(name) + "/drain"}, kRetryDuration));
   bool has_printed_vote = false;
+  std::string problem;
+  auto problem_time = std::chrono::steady_clock::now();
   for (std::size_t printed_count = 0; should_wait; std::this_thread::sleep_for(kPollInterval)) {
     const std::vector<NodeListing> nodes = fetch_membership().nodes;
     const auto node = std::ranges::find(nodes, name, &NodeListing::name);
@@ -88,6 +99,11 @@ void MembershipClient::drain_node(const std::string& name, bool should_wait) {
     }
     if (std::exchange(printed_count, node->partitions.size()) != node->partitions.size()) {
       fmt::print(stderr, "Replicas left on {}: {}\n", name, printed_count);
+    }
+    if (const auto now = std::chrono::steady_clock::now(); now - problem_time >= 2s) {
+      problem_time = now;
+      if (std::exchange(problem, fetch_drain_problem(name)).empty() && !problem.empty())
+        fmt::print(stderr, "Warning: {}\n", problem);
     }
   }
   fmt::print("{} {}.\n", should_wait ? "Drained" : "Draining", name);

@@ -39,6 +39,8 @@ class MembershipClient {
   void remove_node(const std::string& name);
 
  private:
+  // The problem of the status that says why the drain of `name` waits, or an empty string.
+  std::string fetch_drain_problem(const std::string& name);
   std::string send_request(const ApiRequest& request);
   // Sends `request` with the current version of the nodes, so that no copy of it can run late.
   Result<std::string> send_change(const ApiRequest& request, Duration retry_duration);

@@ -1,20 +1,14 @@
-"""A drain is not checked against the memory of its targets."""
+"""A drain is checked against the memory of its targets."""
 
+import re
 import time
-
-import pytest
 
 from harness.cluster import run_command
 from harness.events import upsert_node
 from harness.memory_limits import compute_limit_bytes, set_memory_limit, skip_under_sanitizer
 
 
-class BugIsPresent(Exception):
-    """Separates the expected failure from a failure of the test's setup."""
-
-
-@pytest.mark.xfail(strict=True, raises=BugIsPresent, reason="CRASH-59")
-def test_drain_does_not_throttle_upserts(start_cluster) -> None:
+def test_drain_that_does_not_fit_is_refused(start_cluster) -> None:
     cluster = start_cluster(partitions=2, replicas=1, storage_nodes=2, sequencers=1, gateways=1)
     client = cluster.create_client()
     client.put_schema({"nodes": {"A": {"id": "int", "props": {"note": "string"}}}})
@@ -27,9 +21,10 @@ def test_drain_does_not_throttle_upserts(start_cluster) -> None:
     # The source's replica has 100 MB.
     set_memory_limit(target["pid"], compute_limit_bytes(target["pid"], 30 << 20))
     client.append_events([upsert_node(("A", 0))])
-    run_command("nodes", "drain", source["id"], "--no-wait", "--url", cluster.get_url())
-    for seq in range(1, 301):
-        reply = client.post_events("s", [upsert_node(("A", 0))], seq, timeout_ms=3000)
-        if reply.error_code == "THROTTLED":
-            raise BugIsPresent(reply.body)
-        time.sleep(0.1)
+    time.sleep(2)  # Eight samples of the memory.
+    result = run_command(
+        "nodes", "drain", source["id"], "--no-wait", "--url", cluster.get_url(), check=False
+    )
+    assert result.returncode != 0
+    assert re.search(rf"{target['id']} needs \d+ MiB of memory", result.stderr), result.stderr
+    client.append_events([upsert_node(("A", 0))])

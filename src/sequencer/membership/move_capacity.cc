@@ -1,0 +1,82 @@
+#include "sequencer/membership/move_capacity.h"
+
+#include <algorithm>
+
+#include "io/file_system.h"
+
+namespace epochgraph {
+namespace {
+
+std::uint64_t subtract_saturated(std::uint64_t left, std::uint64_t right) {
+  return left - std::min(left, right);
+}
+
+// The maxima over all servers: the target of a move that just ended may not have reported it yet.
+ReplicaSize find_partition_size(const Topology& topology, const CapacityTable& capacities,
+                                PartitionId partition) {
+  ReplicaSize size{partition};
+  for (const ServerDescriptor& server : topology.servers) {
+    const ReplicaSize reported = capacities.get_replica_size(partition, server.id);
+    size.memory_bytes = std::max(size.memory_bytes, reported.memory_bytes);
+    size.checkpoint_bytes = std::max(size.checkpoint_bytes, reported.checkpoint_bytes);
+  }
+  return size;
+}
+
+// How much `target`, which hosts `hosted`, grows from its last measurement until it has
+// `partition`.
+ReplicaSize compute_growth(const Topology& topology, const CapacityTable& capacities,
+                           PartitionId partition, ServerId target,
+                           std::span<const PartitionId> hosted) {
+  const ReplicaSize moved = find_partition_size(topology, capacities, partition);
+  ReplicaSize growth = moved;
+  std::uint64_t max_checkpoint_bytes = 0;
+  for (const PartitionId other : hosted) {
+    const ReplicaSize complete = find_partition_size(topology, capacities, other);
+    const ReplicaSize measured = capacities.get_replica_size(other, target);
+    growth.memory_bytes += subtract_saturated(complete.memory_bytes, measured.memory_bytes);
+    growth.checkpoint_bytes +=
+        subtract_saturated(complete.checkpoint_bytes, measured.checkpoint_bytes);
+    max_checkpoint_bytes = std::max(max_checkpoint_bytes, measured.checkpoint_bytes);
+  }
+  // A server claims the space for a second copy of its largest checkpoint.
+  growth.checkpoint_bytes += subtract_saturated(moved.checkpoint_bytes, max_checkpoint_bytes);
+  std::uint64_t index_bytes = 0;
+  for (const ServerId server : topology.partitions[partition.value].replicas)
+    index_bytes = std::max(index_bytes, capacities.get_replicated_index_bytes(server));
+  growth.memory_bytes +=
+      subtract_saturated(index_bytes, capacities.get_replicated_index_bytes(target));
+  return growth;
+}
+
+}  // namespace
+
+std::optional<std::string> describe_shortage(const Topology& topology,
+                                             const ProgressTable& progress, PartitionId partition,
+                                             ServerId target, bool replaces_lost_replica) {
+  const ResourceHeadroom* headroom = progress.get_capacities().find_headroom(target);
+  const std::vector<PartitionId> hosted = topology.get_hosted_partitions(target);
+  if (headroom == nullptr || (replaces_lost_replica && hosted.empty())) return std::nullopt;
+  const ReplicaSize growth =
+      compute_growth(topology, progress.get_capacities(), partition, target, hosted);
+  for (const Headroom& resource : {headroom->memory, headroom->disk}) {
+    const bool is_disk = resource.kind == ResourceKind::kDisk;
+    const std::uint64_t needed_bytes = is_disk ? growth.checkpoint_bytes : growth.memory_bytes;
+    std::uint64_t kept_bytes = resource.reserve_bytes;
+    // The claims on the disk are never used.
+    if (replaces_lost_replica) {
+      kept_bytes = subtract_saturated(
+          kept_bytes,
+          (is_disk ? DiskSpace{resource.limit_bytes}.get_reserve_bytes() : kept_bytes) / 2);
+    }
+    const std::uint64_t room_bytes = subtract_saturated(resource.available_bytes, kept_bytes);
+    if (resource.limit_bytes == 0 || needed_bytes <= room_bytes) continue;
+    return fmt::format("{} needs {} MiB of {} for it, and has {} MiB above {}its reserve",
+                       topology.find_server(target)->name, ((needed_bytes - 1) >> 20) + 1,
+                       is_disk ? "disk space" : "memory", room_bytes >> 20,
+                       replaces_lost_replica ? "half of " : "");
+  }
+  return std::nullopt;
+}
+
+}  // namespace epochgraph
