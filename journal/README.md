@@ -77,6 +77,7 @@ figures are those of the commits that they describe; [docs/](../docs) has the cu
 | [Java's regular expressions on RE2](design/regular-expressions.md) | Translating the syntax of `=~` |
 | [Throttling on memory, disk space and slow partitions](design/resource-limits.md) | Stopping growth while deletes and reads go on |
 | [One memory budget per process](design/memory-budget.md) | Measured memory, less what was promised |
+| [Work within its reserved space](design/capacity.md) | Widened edge blocks, one disk budget, and the size of moves |
 | [An incomplete restore serves nothing](design/restore-state.md) | Readiness and epochs during a restore |
 | [Shared readers](design/shared-readers.md) | Reading one replica from several threads |
 | [Large values in many rows](design/shared-values.md) | Bounding the copies that a query makes |
@@ -398,9 +399,9 @@ One entry for each bug of 0.2.0, and for each that a fix caused: who found it, i
 - [CRASH-73: a fast load of an indexed property passed the disk throttle](bugs/CRASH-73-replicated-index-passes-disk-throttle.md)
 - [CRASH-74: ingestion stalled once the snapshot exceeded `max_log_bytes`](bugs/CRASH-74-snapshot-exceeds-max-log-bytes.md)
 - [CRASH-75: edge updates that widen whole blocks pass the throttle](bugs/CRASH-75-widened-edge-blocks.md)
-- [CRASH-76 (open): the checkpoints of storage nodes that share a file system do not fit together](bugs/CRASH-76-checkpoints-on-a-shared-disk.md)
+- [CRASH-76: the checkpoints of storage nodes that share a file system do not fit together](bugs/CRASH-76-checkpoints-on-a-shared-disk.md)
 - [CRASH-77: a promotion logged a page before it checked the page's cost](bugs/CRASH-77-page-logged-before-its-check.md)
-- [CRASH-78: a new leader forgets the charges of the backlog (open)](bugs/CRASH-78-new-leader-forgets-charges.md)
+- [CRASH-78: a new leader forgets the charges of the backlog](bugs/CRASH-78-new-leader-forgets-charges.md)
 - [CRASH-79: a follower with a slow disk buffered too much of a snapshot](bugs/CRASH-79-snapshot-buffer.md)
 - [SEC-1: input after a TLS `close_notify` was buffered without a limit](bugs/SEC-1-input-after-close-notify.md)
 - [SEC-2: request headers alone made a gateway allocate gigabytes](bugs/SEC-2-declared-body-size.md)

@@ -1,6 +1,6 @@
 # CRASH-59: a drain that did not fit stopped all writes, also after its cancellation
 
-**Found by** a model tester of the operator's tools. **Partly fixed.**
+**Found by** a model tester of the operator's tools.
 
 **How it showed.** Six nodes at 57% of their memory limit, and two drains. The first moves took both targets into their reserve. The second ones
 never finished, and held them where deletes stop too. Neither `nodes add` nor a rebalance ended those moves.
@@ -10,9 +10,8 @@ never finished, and held them where deletes stop too. Neither `nodes add` nor a 
 **Fix.** Cancelling a drain cancels its moves. A node that has replicas and is inside its memory or disk reserve takes no replica of a live node. In the tester's script, deletes
 now go on throughout, and a cancellation and a rebalance restore the placement and the upserts.
 
-**What remains.** The leader does not know a replica's size, so a move can still take a target from above its reserve into it. That throttles upserts, and deletes too while a copy does
-not fit at all. Cancelling such a move automatically would repeat it without end, since the target looks fit again once it has dropped the copy.
-`tests/known_bugs/test_drain_memory.py` shows it. By the code, the same holds for disk space, and for an automatic rebuild onto a node that has replicas; neither was run.
+**Second fix.** The leader did not know a replica's size, so a move could still take a target into its reserve. Replicas now [report their sizes](../design/capacity.md#moves).
+`MoveCapacityTest` covers that, and `tests/cluster/memory/test_drain_memory.py` fails without it.
 
 **Tests.** `CancelledDrainEndsItsMove`, `DrainWaitsForATargetWhoseReplicasAreShortOfMemory` and `DrainWaitsForATargetWhoseReplicasAreShortOfDiskSpace` in `src/sequencer/membership/move_target_test.cc` fail without the fix.
 

@@ -16,7 +16,7 @@ again after a change of the catalog, since a promotion may have begun.
 stops after 15,000 upserts in requests of 5,000, and after 41,558 if it halves them on `charged_bytes` as the tools do.
 A model tester's import of 350,000 rows with an indexed integer, onto three empty disks of 1 GiB on one host, took 30 to 40 s instead of 2 s (three runs).
 By the code, each halving of a request first waits for its timeout.
-No format changes. Nodes that share one file system remain exposed ([CRASH-76](CRASH-76-checkpoints-on-a-shared-disk.md)).
+No format changes. Nodes that share one file system remained exposed ([CRASH-76](CRASH-76-checkpoints-on-a-shared-disk.md)).
 
 **Tests.** `ReplicatedIndexDiskTest.FastLoadLeavesRoomForTheCheckpoints`, `ReplicatedIndexDiskTest.PromotionLeavesRoomForTheCheckpoints`
 and `BatchQueueTest.HeldBatchIsChargedForAnIndexOnlyWhileItIsCopied` fail without the fix.

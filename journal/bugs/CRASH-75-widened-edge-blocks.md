@@ -1,6 +1,6 @@
 # CRASH-75: edge updates that widen whole blocks pass the throttle
 
-**Open.** Found by a model tester of the core.
+Found by a model tester of the core.
 
 ## How it showed
 
@@ -35,13 +35,14 @@ many optional properties, every upsert of their type is charged for all of them.
 of 6 million then failed with over 85% of the memory free. It also missed rows that were accepted while the storage nodes
 were paused. Charging only the columns that a batch sets, and counting the unreported rows, was not tried.
 
-[Resource limits](../../docs/resource-limits.md#widened-edge-blocks) describes the gap, how to avoid it and how to recover.
+## Fix
+
+The second approach, applied only when a server has no spare space: see [the design](../design/capacity.md#widening).
 
 ## Cost
 
-None, since the product is unchanged.
+An edge upsert is charged about three times as much, and more with a wide id or many unset properties.
 
-## Test
+## Tests
 
-`tests/known_bugs/test_edge_widening.py` is a strict expected failure. It also checks that the updates are acknowledged
-once the limit is lifted.
+`src/graph/adjacency/widening_test.cc` compares partitions with and without an allowance. `tests/cluster/memory/test_edge_widening.py` fails without the fix.

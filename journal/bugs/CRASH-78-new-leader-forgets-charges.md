@@ -1,4 +1,4 @@
-# CRASH-78: a new leader forgets the charges of the backlog (open)
+# CRASH-78: a new leader forgets the charges of the backlog
 
 **Found by.** A model tester of the fix of CRASH-73.
 
@@ -7,7 +7,7 @@ the resumed nodes filled their disks, and even deletes were refused.
 
 **Cause.** The `CostLedger` belongs to one leader. The next counts the unapplied entries of earlier terms only at their size in the log. By the code, the same holds for memory.
 
-**Open.** No fix was built. A new leader would have to read and estimate the unclosed entries, or each entry would have to carry its cost, which changes the log's format.
-Refusing upserts until the earlier terms have closed would end `wait=accepted` for the rest of a partition's outage.
+**Fix.** From cluster version 4 on, each entry ends with the surcharge of its batches, two varints, and a new leader fills its ledger from the history.
+Estimating the entries again would have read the whole backlog during a failover.
 
-**Test.** `test_new_leader_charges_the_backlog_to_the_disks` in `tests/known_bugs/test_index_disk_charge.py` is the expected failure.
+**Test.** `ReplicatedIndexDiskTest.NewLeaderChargesTheBacklogOfEarlierTerms`.

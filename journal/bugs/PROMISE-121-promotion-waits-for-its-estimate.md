@@ -7,7 +7,7 @@ The indexes stay partition-local, so answers are correct but slower.
 
 **Cause.** The charge is an upper estimate, and assumes that the nodes of a host share a file system. Here it is 270 times the value's size, of which 60 are needed.
 
-**Open.** The fix of CRASH-77 removed the case of a page that fits its estimate only once. The rest needs the file system's identity in the reports, like CRASH-76; that was not built.
+**Open.** The fix of CRASH-77 removed the case of a page that fits its estimate only once. The reports now have the file system's identity (CRASH-76), but the charge does not use it.
 The charge stays, because without it a promotion can stop all ingestion.
 
 **Test.** `test_long_value_that_fits_is_promoted` in `tests/known_bugs/test_index_disk_charge.py` is the expected failure.

@@ -14,16 +14,14 @@ Each sequencer and storage node measures its memory and disk every 250 ms, and e
 | `RLIMIT_AS`, `RLIMIT_DATA` | The soft limit less the mapped memory. Under such a limit the heap unmaps its free pages. | The same |
 | Disk | Free space of the data directory's file system | 5% of the disk, between 256 MiB and 1 GiB, and at most a quarter of it. A storage node adds what a round of checkpoints needs, and a sequencer the size of its snapshot. |
 
-Other processes on the host, in the cgroup or on the disk count too. A storage node reserves space only for
-its own checkpoints, so give each one its own file system. If several share one that gets nearly full,
-their checkpoints may not fit together, and all ingestion then stops until the volume is enlarged.
+Other processes on the host, in the cgroup or on the disk count too. The disk reserve includes the [claims](capacity.md#one-disk-budget) of all nodes on the file system.
 
 | Requests | Stop when |
 | --- | --- |
 | With an upsert | The request could reach either reserve on a majority of one partition's replicas, or of the voting sequencers |
 | All | It could leave such a majority less than a quarter of its memory reserve, plus up to 32 MiB for the buffers of a sequencer's snapshot, or less than the disk space of the checkpoints or the snapshot plus up to 4 MiB |
 
-A request is charged at an upper estimate of what it takes, except for [widened edge blocks](#widened-edge-blocks),
+A request is charged at an upper estimate of what it takes,
 so large requests stop before small ones.
 If the error names more KiB for the request than there is room for, send fewer events per request. From
 2 MiB on, the error has that number as `charged_bytes`, and `ingest`, `import` and `restore` halve their
@@ -32,7 +30,8 @@ requests. The leader charges its own memory four copies of a request, and one mo
 | Event | Memory charged, beyond one or two copies of its bytes |
 | --- | --- |
 | Node upsert | 96 bytes, 16 for each property, and over 200 for each indexed one |
-| Edge upsert or delete | 288 or 96 bytes, and 24 for each property that the type declares |
+| Edge upsert | 880 bytes, 152 for each declared property up to 27 and 56 for each further one, and 2,048 for a wide id with a time |
+| Edge delete | 96 bytes, and 24 for each property that the type declares |
 | Node delete | About 100 bytes for each replica on the server, until the next sweep, and more for each index of the label |
 
 The checkpoint of every replica holds all [replicated indexes](../../docs/schema.md#indexes). So an upsert of such a
@@ -59,19 +58,7 @@ The leader also admits only what its own memory takes. Below its reserve, it han
 its reserve or can admit twice as much, once it has led for 10 s. A sequencer below its reserve stops sending epochs while a majority
 has twice theirs, so the storage nodes move to another.
 
-While a partition is down, its backlog is limited by the last measurements of its replicas. A new leader counts the earlier backlog only at its size in the log,
-so it can admit more than fits ([CRASH-78](../../docs/known-issues.md)).
-
-## Widened edge blocks
-
-A column of an [edge block](../../docs/storage-engine.md#layout) has the bit width of its range. An upsert whose value is far from
-the others of its block, or the first to replace a null, can widen the column for up to 128 edges under each endpoint.
-That takes up to 2 KiB per property, in memory and in checkpoints, and the throttle charges it to neither.
-
-So scattered updates of properties that were null or constant can use up the reserve. Closing and all ingestion, deletes
-included, then stop until the storage nodes [get more memory](#work-that-waits), or a larger volume if the checkpoints do not fit.
-Before such updates, leave room above the reserves for 16 bytes per stored edge and updated property. Or keep 2 KiB per
-updated property, over the events that are in flight or were sent in the last second, below that room.
+While a partition is down, its backlog is limited by the last measurements of its replicas.
 
 ## Work that waits
 
@@ -91,7 +78,7 @@ Work that does not fit waits while the node answers queries, and `problems` in t
 
 A minority of replicas that waits falls behind, and ingestion goes on. Give such a node more memory,
 or start it on an empty directory once the data has shrunk. If the next epoch waits on a majority,
-ingestion stops until they get more memory. That can follow a lowered limit, [widened edge blocks](#widened-edge-blocks),
+ingestion stops until they get more memory. That can follow a lowered limit
 or a request that release 0.2.0 accepted.
 
 The source of a replica's copy keeps every version since the copy began. Once it has less than 9/8 of its memory reserve, it writes the rest
