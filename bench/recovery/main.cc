@@ -74,7 +74,7 @@ class RecoveryBenchmark {
     const TemporaryDirectory directory;
     measure_phase("write", [&] {
       get_or_throw(storage::write_checkpoint_file(file_system_, directory.get_path("."),
-                                                  {{}, {kLoadEpoch}}, *partition_, false));
+                                                  {{}, {kLoadEpoch}}, *partition_, nullptr));
     });
     partition_.reset();
     const std::string path =
