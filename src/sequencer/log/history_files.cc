@@ -64,7 +64,7 @@ void HistoryFiles::load_files() {
 
 void HistoryFiles::store_epochs(const TrimPoint& point) {
   const Epoch epoch = point.state->position.epoch;
-  if (epoch <= history_.get_state().horizon || is_disk_short(disk)) return;
+  if (epoch <= history_.get_state().horizon) return;
   std::optional<std::string> bytes = history_.encode_trimmed_epochs(point);
   if (!bytes) return;
   Result<DiskReservation> reservation = get_sequencer_disk(context_).reserve_bytes(
