@@ -138,6 +138,8 @@ class Partition {
   std::vector<FragmentLoad> take_fragment_loads(std::size_t max_count);
 
   PartitionStatistics get_statistics() const;
+  // Bounds the further memory of partial aggregates. It needs no latch.
+  void limit_cache_growth(std::uint64_t byte_count);
   // PartitionStatistics::graph_used_bytes, in constant time.
   std::uint64_t get_graph_used_bytes() const;
   // That without the branches and indexes of lists, which bounds the graph's part of a checkpoint.

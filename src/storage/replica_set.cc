@@ -79,9 +79,10 @@ void ReplicaSet::advance_horizon(Replica& replica) const {
 
 void ReplicaSet::maintain_replica(const ReplicaPtr& replica) {
   if (replica->is_dropped()) return;
+  const MaintenanceLimits limits = context_.memory_guard.get_maintenance_limits(replicas_.size());
+  replica->get_partition().limit_cache_growth(limits.cache_bytes);
   if (std::ranges::find(maintenance_queue_, replica) == maintenance_queue_.end() &&
-      replica->get_partition().has_maintenance_work(
-          context_.memory_guard.get_maintenance_limits(replicas_.size()))) {
+      replica->get_partition().has_maintenance_work(limits)) {
     maintenance_queue_.push_back(replica);
     post_maintenance_round();
   }

@@ -388,6 +388,23 @@ TEST_P(PartialAggregateCostTest, OnlyRepeatedParametersTakeMemoryUntilTheHorizon
   EXPECT_EQ(graph_.count_cache_bytes(), 0U);
 }
 
+TEST_P(PartialAggregateCostTest, MemoryShortageDiscardsThem) {
+  constexpr std::string_view kClauses = "RETURN sum(p.amount % 7)";
+  const Answer expected = run_query(kClauses);
+  run_query(kClauses);
+  EXPECT_GT(graph_.count_cache_bytes(), 20'000U);
+  Partition& partition = *graph_.get_cluster().get_partitions()[0];
+  partition.limit_cache_growth(0);
+  const MaintenanceLimits limits{.spare_bytes = 0};
+  while (partition.has_maintenance_work(limits)) partition.run_maintenance_step(1000, limits);
+  EXPECT_EQ(run_query(kClauses).rows, expected.rows);
+  EXPECT_EQ(graph_.count_cache_bytes(), 0U);
+  partition.limit_cache_growth(5000);
+  for (int count = 0; count < 3; ++count) EXPECT_EQ(run_query(kClauses).rows, expected.rows);
+  EXPECT_GT(graph_.count_cache_bytes(), 4000U);
+  EXPECT_LT(graph_.count_cache_bytes(), 8000U);
+}
+
 TEST_P(PartialAggregateCostTest, ErrorIsRaisedOnlyIfItsEdgeMatches) {
   const std::string text =
       fmt::format("{}WHERE {} AND p.id <> $edge RETURN sum(1000 / p.amount)", kHub, kWindows[1]);

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "base/hash.h"
 #include "base/query_isolation.h"
 #include "rpc/status_messages.h"
 
@@ -171,6 +172,8 @@ Result<std::uint64_t> ReadDispatcher::start_read(const ReadParameters& parameter
   ++metrics_.read_count;
   if (send_attempt(read_id, read, now)) {
     send_trial(parameters, read.payload, read.attempts[0].server, now);
+    if (parameters.warms_replicas)
+      send_warming_reads(parameters, read.payload, read.attempts[0].server, now);
   }
   watched_ids_.push_back(read_id);
   schedule_check(now);
@@ -184,6 +187,19 @@ void ReadDispatcher::send_trial(const ReadParameters& parameters, std::string_vi
   if (const auto server =
           selector_.begin_trial(parameters.partition, excluded_server, trial_id, now)) {
     send_request(*server, trial_id, parameters, payload, now);
+  }
+}
+
+void ReadDispatcher::send_warming_reads(const ReadParameters& parameters, std::string_view payload,
+                                        ServerId excluded_server, MonotonicTime now) {
+  constexpr std::uint64_t kSampleInterval = 256;
+  // Without the hash, the sample of a repeated batch could always be the same query.
+  if (payload.size() > kMaxTrialBytes ||
+      mix_bits(++warming_candidate_count_) % kSampleInterval != 0)
+    return;
+  for (const ServerId server : selector_.list_healthy_replicas(parameters.partition)) {
+    if (server != excluded_server)
+      send_request(server, reads_.generate_unused_id(), parameters, payload, now);
   }
 }
 

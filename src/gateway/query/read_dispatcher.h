@@ -35,6 +35,8 @@ struct ReadParameters {
   MonotonicTime deadline;
   // The read fails once every replica of the partition has been silent for this long.
   Duration max_silence = Duration::max();
+  // The read may use partial aggregates, so the other replicas get a sample of such reads too.
+  bool warms_replicas = false;
 };
 
 // Never called from inside a call of the dispatcher's public functions.
@@ -122,6 +124,9 @@ class ReadDispatcher {
                     std::optional<ReadForwarding> forwarding = {});
   void send_trial(const ReadParameters& parameters, std::string_view payload,
                   ServerId excluded_server, MonotonicTime now);
+  // Sends a copy, whose answer is ignored, to each healthy replica except `excluded_server`.
+  void send_warming_reads(const ReadParameters& parameters, std::string_view payload,
+                          ServerId excluded_server, MonotonicTime now);
   void handle_reply(ServerId sender, ReadReply& reply);
   void handle_tree_reply(Read& read, ReadReply& reply, MonotonicTime now);
   // Completes the read without the branches that are overdue.
@@ -156,6 +161,7 @@ class ReadDispatcher {
   SlotPool<Read> reads_;
   // The ids of all outstanding reads, and of those that ended since the last check.
   std::vector<std::uint64_t> watched_ids_;
+  std::uint64_t warming_candidate_count_ = 0;
   bool is_check_scheduled_ = false;
   MonotonicTime next_check_time_;
   // Every reply that arrived before this time has been read: timers run after I/O.

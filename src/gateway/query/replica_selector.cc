@@ -64,6 +64,15 @@ std::optional<ServerId> ReplicaSelector::select_replica(
   return best == nullptr ? std::nullopt : std::optional(best->server);
 }
 
+absl::InlinedVector<ServerId, 3> ReplicaSelector::list_healthy_replicas(
+    PartitionId partition) const {
+  absl::InlinedVector<ServerId, 3> servers;
+  for (const Replica& replica : partitions_[partition.value]) {
+    if (!replica.is_avoided && !replica.is_impaired) servers.push_back(replica.server);
+  }
+  return servers;
+}
+
 void ReplicaSelector::mark_avoided(Replica& replica, MonotonicTime now) {
   if (!replica.is_avoided) {
     ++avoided_count_;

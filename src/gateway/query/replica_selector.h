@@ -35,6 +35,8 @@ class ReplicaSelector {
   // The best replica for which `is_eligible` holds.
   std::optional<ServerId> select_replica(PartitionId partition,
                                          absl::FunctionRef<bool(ServerId)> is_eligible) const;
+  // Those that are neither avoided nor impaired.
+  absl::InlinedVector<ServerId, 3> list_healthy_replicas(PartitionId partition) const;
 
   void avoid_replica(PartitionId partition, ServerId server, MonotonicTime now);
   void avoid_server(ServerId server, MonotonicTime now);

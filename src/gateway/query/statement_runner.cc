@@ -178,7 +178,8 @@ bool StatementRunner::handle_slice_end(std::uint64_t id, Run& run, QueryExecutio
       .epoch = run.task.snapshot.epoch,
       .priority = is_expensive ? ReadPriority::kBackground : ReadPriority::kInteractive,
       .deadline = run.task.deadline,
-      .max_silence = run.task.max_silence};
+      .max_silence = run.task.max_silence,
+      .warms_replicas = !is_expensive && !run.task.plan->edge_folds.empty()};
   for (SubRequest& request : execution.get_new_requests()) {
     read.sub_request_id = request.id;
     read.partition = request.partition;

@@ -11,6 +11,7 @@ namespace {
 
 constexpr std::size_t kMaxKeyBytes = 8192;
 constexpr WorkBudget kMaxExclusionWork = 50'000;
+constexpr WorkBudget kMaxEvictionWork = 5000;
 constexpr WorkBudget kStepCost = 30;
 
 // Subtracts the blocks from `position` that may pass `filters` from `count`, until that is 0.
@@ -127,7 +128,7 @@ class FoldingScan {
     TileSet* tile_set = partials_.find_tile_set(key_);
     if (std::exchange(is_counted_, true)) return tile_set;
     if (!has_spare_memory) {
-      WorkBudget budget = kMaxExclusionWork;
+      WorkBudget budget = kMaxEvictionWork;
       partials_.discard_idle_tile_set(read_.store);
       partials_.free_unused_memory(read_.store, budget);
       return partials_.find_tile_set(key_);
@@ -204,7 +205,9 @@ bool scan_with_folder(const Store& store, const EpochState& state, const NodeRec
   EdgeScanner scanner(store, state, record, scan);
   if (position == kMinEdgeKey && scanner.try_add_totals(list.tree, budget)) return true;
   const FoldRequest* request =
-      is_long_scan(read, scanner, position, is_resumed) && find_windows(read, scanner.get_filters())
+      is_long_scan(read, scanner, position, is_resumed) &&
+              find_windows(read, scanner.get_filters()) &&
+              (store.partials.get_byte_count() > 0 || store.partials.has_spare_memory(store))
           ? scan.folder->prepare_request()
           : nullptr;
   std::string key = request != nullptr ? make_tile_key(read, *request) : std::string();

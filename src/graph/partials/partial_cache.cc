@@ -29,7 +29,8 @@ void PartialCache::update_byte_count(ListPartials& partials) const {
 }
 
 bool PartialCache::has_spare_memory(const Store& store) const {
-  return get_byte_count() < std::max<std::size_t>(store.arena.get_used_bytes() / 2, kMinCacheBytes);
+  return get_byte_count() < max_byte_count_.load(std::memory_order_relaxed) &&
+         get_byte_count() < std::max<std::size_t>(store.arena.get_used_bytes() / 2, kMinCacheBytes);
 }
 
 ListPartials* PartialCache::find_logged_list(const ListId& list_id) {
@@ -62,22 +63,35 @@ void PartialCache::log_removals(Store& store, const ListId& list_id, const EdgeB
   }
 }
 
+bool PartialCache::trim_next_list(const Store& store, bool is_discarded, WorkBudget& budget) {
+  constexpr WorkBudget kListCost = 50;
+  const auto entry = lists_.find(queue_.front());
+  ListPartials& partials = *entry->second;
+  if (is_discarded) partials.discard_tile_sets();
+  const bool is_complete = partials.free_unused_memory(store, budget);
+  charge_work(budget, kListCost);
+  update_byte_count(partials);
+  if (!is_complete) return false;
+  if (partials.is_empty() &&
+      (is_discarded || partials.applied_epoch < store.epochs.front().epoch)) {
+    byte_count_.fetch_sub(partials.get_reported_bytes(), std::memory_order_relaxed);
+    lists_.erase(entry);
+  } else {
+    queue_.push_back(queue_.front());
+  }
+  queue_.pop_front();
+  return true;
+}
+
 void PartialCache::free_unused_memory(const Store& store) {
   WorkBudget budget = kFreeBudget;
   for (int count = 0; count < kListsPerStep && !queue_.empty(); ++count) {
-    const auto entry = lists_.find(queue_.front());
-    ListPartials& partials = *entry->second;
-    const bool is_complete = partials.free_unused_memory(store, budget);
-    update_byte_count(partials);
-    if (!is_complete) return;
-    if (partials.is_empty() && partials.applied_epoch < store.epochs.front().epoch) {
-      byte_count_.fetch_sub(partials.get_reported_bytes(), std::memory_order_relaxed);
-      lists_.erase(entry);
-    } else {
-      queue_.push_back(queue_.front());
-    }
-    queue_.pop_front();
+    if (!trim_next_list(store, false, budget)) return;
   }
+}
+
+void PartialCache::discard_lists(const Store& store, WorkBudget& budget) {
+  while (budget > 0 && !queue_.empty()) trim_next_list(store, true, budget);
 }
 
 }  // namespace epochgraph::graph_internal

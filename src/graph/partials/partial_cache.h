@@ -33,6 +33,12 @@ class PartialCache {
   UndoPosition get_log_start(const UndoLog& log) const {
     return std::max(log.get_end(), last_write_position_ + 1);
   }
+  // Any thread may call it.
+  void limit_growth(std::uint64_t byte_count) {
+    max_byte_count_.store(
+        byte_count == 0 ? 0 : get_byte_count() + std::min<std::uint64_t>(byte_count, INT64_MAX),
+        std::memory_order_relaxed);
+  }
   // False if reads must build no further tile.
   bool has_spare_memory(const Store& store) const;
 
@@ -50,12 +56,16 @@ class PartialCache {
   }
   // Performs a short step for the next few lists. Called after the horizon has advanced.
   void free_unused_memory(const Store& store);
+  // Frees everything, as far as the budget allows.
+  void discard_lists(const Store& store, WorkBudget& budget);
 
  private:
   struct ListIdHash {
     std::size_t operator()(const ListId& list_id) const { return mix_bits(list_id.incarnation); }
   };
 
+  // Performs a step for the first list of `queue_`. Returns false if it needs another one.
+  bool trim_next_list(const Store& store, bool is_discarded, WorkBudget& budget);
   // Null unless the list's log is recording.
   ListPartials* find_logged_list(const ListId& list_id);
   void log_write(Store& store, const ListId& list_id, RowSpan old_row, UndoPosition death,
@@ -68,6 +78,7 @@ class PartialCache {
   mutable absl::flat_hash_map<ListId, std::unique_ptr<ListPartials>, ListIdHash> lists_;
   mutable std::deque<ListId> queue_;  // The keys of `lists_`, in the order of their next step.
   mutable std::atomic<std::int64_t> byte_count_ = 0;
+  std::atomic<std::uint64_t> max_byte_count_ = UINT64_MAX;
 };
 
 }  // namespace epochgraph::graph_internal
