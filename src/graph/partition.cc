@@ -95,7 +95,8 @@ bool Partition::has_maintenance_work(const MaintenanceLimits& limits) const {
   return store.has_expired_versions() || components_->builder.has_work(limits) ||
          components_->sweeper.has_work(limits) || components_->compactor.has_work() ||
          components_->schema_purger.has_work(limits) || store.has_expired_index_entries() ||
-         (limits.spare_bytes == 0 && store.partials.get_byte_count() > 0);
+         (limits.spare_bytes == 0 &&
+          (store.partials.get_byte_count() > 0 || store.sliding_windows.has_windows()));
 }
 
 void Partition::run_maintenance_step(WorkBudget budget, const MaintenanceLimits& limits) {
@@ -104,7 +105,10 @@ void Partition::run_maintenance_step(WorkBudget budget, const MaintenanceLimits&
   budget = std::max<WorkBudget>(budget, 1);
   store.free_expired_versions(budget);
   store.erase_expired_index_entries(budget);
-  if (limits.spare_bytes == 0) store.partials.discard_lists(store, budget);
+  if (limits.spare_bytes == 0) {
+    store.sliding_windows.clear();
+    store.partials.discard_lists(store, budget);
+  }
   if (budget > 0 && builder.has_work(limits)) builder.run_step(budget, limits);
   if (budget > 0 && compactor.has_work()) compactor.run_step(budget);
   if (budget > 0 && schema_purger.has_work(limits)) schema_purger.run_step(budget, limits);
@@ -188,6 +192,7 @@ std::uint64_t Partition::estimate_checkpoint_bytes() const {
 
 void Partition::limit_cache_growth(std::uint64_t byte_count) {
   components_->store.partials.limit_growth(byte_count);
+  components_->store.sliding_windows.limit_growth(byte_count);
 }
 
 PartitionStatistics Partition::get_statistics() const {

@@ -412,6 +412,22 @@ TEST_F(DistinctCountTest, LimitsAndReleasesTheMemoryOfWindows) {
   EXPECT_EQ(get_owner().get_statistics().sliding_window_bytes, 0U);
 }
 
+TEST_F(DistinctCountTest, WindowsFollowTheMemoryBudget) {
+  create_hub(20'000);
+  const auto read_repeatedly = [&] {
+    const Feature feature{.filters = {is_declined_}};
+    for (int count = 0; count < 2; ++count) run_read(feature, epoch_);
+    return run_read(feature, epoch_).count.source;
+  };
+  get_owner().limit_cache_growth(0);
+  EXPECT_EQ(read_repeatedly(), Source::kScan);
+  get_owner().limit_cache_growth(4 << 20);
+  EXPECT_EQ(read_repeatedly(), Source::kSlidingWindow);
+  ASSERT_TRUE(get_owner().has_maintenance_work({.spare_bytes = 0}));
+  get_owner().run_maintenance_step(1000, {.spare_bytes = 0});
+  EXPECT_EQ(get_owner().get_statistics().sliding_window_bytes, 0U);
+}
+
 TEST_F(DistinctCountTest, ThreadsShareOneWindowAtDifferentEpochs) {
   create_partitions(EdgeIds::kWide, 250, 1);
   const Feature feature{.max_age_ms = 90'000, .min_age_ms = 0, .filters = {is_declined_}};

@@ -16,11 +16,6 @@ constexpr std::size_t kMaxFilterBytes = 4096;
 constexpr std::size_t kWindowBytes = 8192;
 constexpr TimestampMs kScanIntervalMs = 1000;
 
-std::size_t get_max_byte_count(const Store& store) {
-  constexpr std::size_t kMinByteCount = 4 << 20;
-  return std::max<std::size_t>(store.arena.get_used_bytes() / 2, kMinByteCount);
-}
-
 std::size_t count_filter_bytes(const EdgeScan& scan) {
   std::size_t byte_count = 0;
   for (const PropertyFilter& filter : scan.filters) {
@@ -54,6 +49,18 @@ bool has_close_bounds(const DistinctRead& read, const CellRange& bounds, Timesta
 }
 
 }  // namespace
+
+void SlidingWindowCache::limit_growth(std::uint64_t byte_count) {
+  budget_byte_count_.store(
+      byte_count == 0 ? 0 : byte_count_ + std::min<std::uint64_t>(byte_count, INT64_MAX),
+      std::memory_order_relaxed);
+}
+
+std::size_t SlidingWindowCache::get_max_byte_count(const Store& store) const {
+  constexpr std::size_t kMinByteCount = 4 << 20;
+  return std::min(std::max<std::size_t>(store.arena.get_used_bytes() / 2, kMinByteCount),
+                  budget_byte_count_.load(std::memory_order_relaxed));
+}
 
 auto SlidingWindowCache::find_entry(const DistinctRead& read) const -> Entry* {
   const auto list = lists_.find(ListId(read.record, read.scan.list));
@@ -98,7 +105,7 @@ void SlidingWindowCache::add_window(const DistinctRead& read) const {
     return;
   }
   const std::scoped_lock lock(mutex_);
-  if (find_entry(read) != nullptr || byte_count_ > get_max_byte_count(read.store)) return;
+  if (find_entry(read) != nullptr || byte_count_ >= get_max_byte_count(read.store)) return;
   auto window = std::make_shared<SlidingWindow>(read, last_change_epoch_);
   std::vector<Entry>& entries = lists_[ListId(read.record, read.scan.list)];
   // Any fixed order of replacement has a sequence of reads for which no window is ever built.

@@ -6,6 +6,7 @@
 
 #include <absl/container/btree_map.h>
 
+#include <atomic>
 #include <memory>
 #include <mutex>
 #include <vector>
@@ -33,6 +34,9 @@ class SlidingWindowCache {
   void add_window(const DistinctRead& read) const;
   const std::deque<Tombstone>& get_tombstones() const { return tombstones_; }
   std::size_t count_bytes() const;
+  // Any thread may call these two.
+  bool has_windows() const { return byte_count_ > 0; }
+  void limit_growth(std::uint64_t byte_count);
 
   // Called before `row` is written. `old_row` is empty unless it replaces a live row.
   void record_write(Store& store, const NodeRecord& record, const ListId& list, RowSpan old_row,
@@ -57,6 +61,7 @@ class SlidingWindowCache {
     Epoch applied_epoch;
   };
 
+  std::size_t get_max_byte_count(const Store& store) const;
   Entry* find_entry(const DistinctRead& read) const;
   void update_entry(Entry& entry, const DistinctRead& read) const;
   void update_byte_count(Entry& entry) const;
@@ -67,7 +72,8 @@ class SlidingWindowCache {
 
   mutable std::mutex mutex_;  // Guards the mutable members among readers.
   mutable absl::btree_map<ListId, std::vector<Entry>> lists_;
-  mutable std::size_t byte_count_ = 0;
+  mutable std::atomic<std::size_t> byte_count_ = 0;
+  std::atomic<std::size_t> budget_byte_count_ = SIZE_MAX;
   mutable std::uint64_t replacement_count_ = 0;
   std::deque<Tombstone> tombstones_;  // From the horizon on, while there are windows.
   Epoch last_change_epoch_;           // Of any row of the partition.
