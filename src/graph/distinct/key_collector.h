@@ -5,6 +5,7 @@
 
 #include <cstdint>
 #include <optional>
+#include <set>
 #include <vector>
 
 #include "graph/adjacency/edge_block.h"
@@ -18,6 +19,9 @@ struct EdgeCondition {
   std::string_view key;
   // May throw ErrorException.
   absl::FunctionRef<bool(const EdgeView&)> accepts_edge;
+  // What `accepts_edge` has used besides the edges; may be null. A SlidingWindow stores it, and
+  // adds that of the earlier evaluations on which its count depends.
+  std::set<std::uint16_t>* dependencies = nullptr;
 };
 
 }  // namespace epochgraph

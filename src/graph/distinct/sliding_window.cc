@@ -74,6 +74,10 @@ auto SlidingWindow::count_keys(const Request& request, WorkBudget& budget, std::
   // A condition may fail for a row that this read does not see, so only a scan reports an error.
   const Result<Outcome> moved = catch_error([&] { return move_to_read(request, budget); });
   if (!moved) abandon_window();
+  if (auto* used = read.condition != nullptr ? read.condition->dependencies : nullptr) {
+    dependencies_.insert(used->begin(), used->end());
+    used->insert(dependencies_.begin(), dependencies_.end());
+  }
   const Outcome outcome = moved ? *moved : Outcome::kFailed;
   if (outcome == Outcome::kCounted) {
     multiset_.change_counts(request.excluded_keys, -1);

@@ -107,6 +107,7 @@ class SlidingWindow {
   std::mutex mutex_;
   bool is_moving_ = false;  // Stays set after an exception, which may leave any state behind.
   KeyMultiset multiset_;
+  std::set<std::uint16_t> dependencies_;  // See EdgeCondition::dependencies.
   std::optional<Version> current_;
   std::vector<PendingScan> pending_scans_;
   // Of rows of any time that pass the filter, by position. A delete of a neighbor is none.

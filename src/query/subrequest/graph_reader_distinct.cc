@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <bit>
 
+#include "cypher/value/zone_usage.h"
 #include "graph/distinct/distinct_count.h"
 #include "query/optimizer/edge_fold_planner.h"
 #include "query/plan/edge_condition.h"
@@ -110,8 +111,15 @@ std::optional<std::uint64_t> GraphReader::count_distinct(const ExpandOperator& e
   if (predicate != nullptr &&
       (bounds_.back().get_byte_size() > kMaxConditionKeyBytes || contains_map(bounds_.back())))
     return std::nullopt;
+  // A window holds only results of this server's time zone rules, which the gateway then checks.
+  ZoneUsage* zones = ZoneUsageScope::find_usage();
+  if (predicate != nullptr && zones != nullptr &&
+      !(zones->overridden_rules.empty() && zones->refused_names.empty())) {
+    return std::nullopt;
+  }
   const std::string condition_key = predicate != nullptr ? encode_to_string(bounds_.back()) : "";
-  const EdgeCondition condition{condition_key, accepts_edge};
+  const EdgeCondition condition{condition_key, accepts_edge,
+                                zones != nullptr ? &zones->local_zone_ids : nullptr};
   if (predicate != nullptr) options.condition = &condition;
 
   std::shared_ptr<SuspendedCount> suspended = std::exchange(suspended_count_, nullptr);

@@ -3,6 +3,7 @@
 import shutil
 import signal
 import subprocess
+from collections.abc import Callable
 from pathlib import Path
 
 import pytest
@@ -31,10 +32,14 @@ def restart_with_zones(cluster: Cluster, node_id: str, zones: dict[str, str], ro
     subprocess.run([*UNSHARE, "sh", "-c", script, directory, *start], check=True, timeout=300)
 
 
-def test_query_uses_only_the_rules_of_its_gateway(start_cluster, tmp_path: Path) -> None:
-    probe = [*UNSHARE, "mount", "--bind", tmp_path, ZONE_DIRECTORY]
+def skip_without_mount_namespaces(directory: Path) -> None:
+    probe = [*UNSHARE, "mount", "--bind", directory, ZONE_DIRECTORY]
     if subprocess.run(probe, capture_output=True).returncode != 0:
         pytest.skip("mount namespaces are not available")
+
+
+def test_query_uses_only_the_rules_of_its_gateway(start_cluster, tmp_path: Path) -> None:
+    skip_without_mount_namespaces(tmp_path)
     cluster = start_cluster(partitions=4, replicas=1, storage_nodes=2, sequencers=1, gateways=1)
     gateway_id = cluster.get_nodes("gateway")[0]["id"]
     storage_id = next(n["id"] for n in cluster.get_nodes("storage") if n["id"] != gateway_id)
@@ -74,3 +79,31 @@ def test_query_uses_only_the_rules_of_its_gateway(start_cluster, tmp_path: Path)
         query = f"MATCH (a:A {{id: $id}}) WHERE {local_time}.hour = 21 RETURN count(*)"
         reply = client.post_query(query, {"id": index, "zone": "New/Zone"})
         assert reply.error_code == "EVALUATION_ERROR"
+
+
+def test_stored_aggregates_use_only_the_rules_of_the_gateway(
+    start_cluster: Callable[..., Cluster], tmp_path: Path
+) -> None:
+    skip_without_mount_namespaces(tmp_path)
+    cluster = start_cluster(partitions=1, replicas=1, sequencers=1, gateways=2)
+    gateway_id = cluster.get_nodes("gateway")[1]["id"]
+    restart_with_zones(cluster, gateway_id, {"Europe/Paris": "Asia/Tokyo"}, tmp_path)
+    cluster.start_nodes()
+    clients = [cluster.create_client(index) for index in range(2)]
+    edge_type = {"endpoints": [["A", "A"]], "props": {"at": "timestamp"}}
+    clients[0].put_schema({**SCHEMA, "edges": {"E": edge_type}})
+    # 13:00 in Paris for three quarters of the edges, and in Tokyo for the rest.
+    times = ["2026-01-15T04:00:00Z"] + 3 * ["2026-01-15T12:00:00Z"]
+    edges = [upsert_edge("E", ("A", 0), ("A", i), at=times[i % 4]) for i in range(20_000)]
+    for first_index in range(0, len(edges), 2000):
+        epoch = clients[0].append_events(edges[first_index : first_index + 2000])["epoch"]
+
+    for aggregate in ["count(DISTINCT a)", "count(*)"]:
+        query = (
+            "MATCH (:A {id: 0})-[e:E]->(a:A)"
+            " WHERE datetime({datetime: e.at, timezone: 'Europe/Paris'}).hour = 13"
+            f" RETURN {aggregate}"
+        )
+        for gateway_index in [0, 0, 0, 1, 0]:
+            rows = clients[gateway_index].fetch_rows(query, min_epoch=epoch, timeout_ms=50_000)
+            assert rows == [[5000 if gateway_index == 1 else 15_000]], query
