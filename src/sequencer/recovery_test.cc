@@ -76,7 +76,12 @@ TEST(RecoveryTest, RepairsCorruptAndEmptyDisksFromPeers) {
       if (damage == "empty") disk.restore_image({});
       ASSERT_TRUE(cluster.start_sequencer(id));
       cluster.wait_for_leader();
-      EXPECT_EQ(cluster.get_metric(id, "sequencer_installed_snapshots_total"), 1) << damage;
+      // The member is active once it has stored the snapshot, and counts it after decoding it.
+      const auto count_snapshots = [&] {
+        return cluster.get_metric(id, "sequencer_installed_snapshots_total");
+      };
+      EXPECT_TRUE(cluster.run_until([&] { return count_snapshots() > 0; }, 20ms));
+      EXPECT_EQ(count_snapshots(), 1) << damage;
     }
     EXPECT_EQ(get_error_code(cluster.submit_events(5000, 5000, 1)), ErrorCode::kSequenceConflict);
   }

@@ -30,7 +30,7 @@ constexpr std::size_t kGuardBytes = 64 << 10;
 thread_local Fiber* resumed_fiber = nullptr;
 
 // AddressSanitizer prints a warning for swapcontext, although the switches are annotated.
-[[gnu::noinline, gnu::no_sanitize("address", "thread")]] void switch_context(
+__attribute__((noinline, no_sanitize("address", "thread"))) void switch_context(
     ucontext_t& current, const ucontext_t& next) {
   volatile bool has_switched = false;
   getcontext(&current);
