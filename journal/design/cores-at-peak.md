@@ -57,7 +57,23 @@ With 16 queries in flight beside peak ingestion, polling gave 15,000 to 19,000 q
 ## Decision
 
 Steps have 1,000 units. A backlog gets one helper per queued epoch, or one per 96 KB. A worker is added from a utilization of 80% instead of 70%.
-Workers poll only while one is active. These four were not measured together.
+Workers poll only while one is active.
+
+## Result
+
+`scripts/bench --profile production --scale 0.25 --seconds 15`, alternately on an otherwise idle 32-core machine. None of 72,270 checked answers was wrong.
+
+| | 25a88fa | d08e08ee | Ratio of the medians | Ratio of the first pair |
+| --- | --- | --- | --- | --- |
+| Server cores | 16.5, 16.5, 17.1 | 21.4, 20.0, 20.2 | 1.22 | **1.29** |
+| Of which sequencers | 1.25, 1.22, 1.25 | 1.87, 1.79, 1.87 | | |
+| Query p99, ms | 14.7, 14.5, 22.8 | 13.2, 31.0, 20.7 | **1.41** | 0.90 |
+| Staleness p99, ms | 47, 47, 393 | 215, 160, 112 | | |
+| Failed queries | 0, 0, 23 | 0, 1, 0 | | |
+| vCPU wait, s | 2.9, 0.9, 4.6 | 2.8, 27, 43 | | |
+
+Both ratios should be at most 1.25, and **that is still missed.** Only the first pair is undisturbed; a starved process batches more and uses less CPU.
+Staleness p99 is above the 68 to 103 ms of 0738669. The limit on helpers may be the cause, but d08e08ee also has other changes, and none was timed alone.
 
 ## Wrong guesses
 
