@@ -95,3 +95,8 @@ The gains are estimates from the profiles.
 | Populating undo chunks at once | 0.05 |
 
 Beside the checksums, no function has 7% of apply. So 12 cores need a write that touches less than a whole block, and reads that do not wait for a latch.
+
+## The limit on apply threads was withdrawn
+
+With it, the production profile's staleness p99 was 215, 160 and 112 ms, against 68 to 103 ms before. The cause was not isolated, but this limit is the one change that delays a backlog
+on purpose, and 0.3 cores do not justify that risk. Its code is in `eed6cddc`.

@@ -17,7 +17,7 @@ constexpr Duration kLatchRetryDelay = 50us;
 // A helper thread is woken for each this many bytes of records, about 0.4 ms of work.
 constexpr std::size_t kBytesPerHelper = 12 << 10;
 // Beside workers, a burst of helpers takes their CPUs and is preempted while it holds latches.
-// One is woken only for about 3 ms of work, or for each epoch of a backlog.
+// While no later epoch waits, one is woken only for about 3 ms of work.
 constexpr std::size_t kBytesPerHelperBesideWorkers = 96 << 10;
 constexpr std::size_t kMaxHelperCount = 15;
 // Waking a helper can take half a millisecond, so rounds are longer if no read waits for the loop.
@@ -100,14 +100,12 @@ std::size_t EpochApplier::compute_helper_count() const {
     total_bytes += task.application.get_record_bytes();
     max_bytes = std::max(max_bytes, task.application.get_record_bytes());
   }
-  const std::size_t shared_bytes = total_bytes - max_bytes;
   // Queued epochs show that one thread does not keep up.
-  std::size_t count = shared_bytes * std::min<std::size_t>(queue_.size(), 3) / kBytesPerHelper;
-  if (replica_set_.get_shared().has_reading_workers()) {
-    const std::size_t backlog_count = queue_.size() > 1 ? queue_.size() : 0;
-    count = std::min(count, std::max(shared_bytes / kBytesPerHelperBesideWorkers, backlog_count));
-  }
-  return std::min(count, kMaxHelperCount);
+  const std::size_t bytes_per_helper =
+      queue_.size() == 1 && replica_set_.get_shared().has_reading_workers()
+          ? kBytesPerHelperBesideWorkers
+          : kBytesPerHelper / std::min<std::size_t>(queue_.size(), 3);
+  return std::min((total_bytes - max_bytes) / bytes_per_helper, kMaxHelperCount);
 }
 
 void EpochApplier::run_tasks(WorkBudget& budget) {
