@@ -22,6 +22,7 @@ figures are those of the commits that they describe; [docs/](../docs) has the cu
 | [Query batching](design/query-batching.md) | Overlapping the cache misses of several sub-requests, and merging replies late |
 | [Query slices](design/query-slices.md) | Growing, sorting and freeing in short steps |
 | [Query breadth](design/query-breadth.md) | Counts, top-k and rewrites for other shapes of query |
+| [Partial aggregates](design/partial-aggregates.md) | Stored aggregates of long lists, for any filter and expression |
 | [Windows on a hub](design/hub-windows.md) | Column sketches, sort bounds and batches for long lists |
 | [Scans and grouping](design/scans-and-grouping.md) | Prefilters; groups that finish in their partition; inline `OPTIONAL MATCH` |
 | [Query path](design/query-path.md) | What a query costs in the gateway |
