@@ -56,7 +56,7 @@ With 16 queries in flight beside peak ingestion, polling gave 15,000 to 19,000 q
 
 ## Decision
 
-Steps have 1,000 units. A backlog gets one helper per queued epoch, or one per 96 KB. A worker is added from a utilization of 80% instead of 70%.
+Steps have 1,000 units. A worker is added from a utilization of 80% instead of 70%.
 Workers poll only while one is active.
 
 ## Result
