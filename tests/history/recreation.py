@@ -43,7 +43,7 @@ def begin_restore(injector: FaultInjector) -> None:
     record = {"kind": "log", "stream": RESTORED_STREAM, "entries": [[]] * RESTORED_EVENT_COUNT}
     record.update(last=RESTORED_EVENT_COUNT, start=time.monotonic(), end=time.monotonic())
     injector.recorder.write_record(record)
-    interrupt_restore(injector.cluster, injector.cluster.directory / "backup", "/v1/schema", 1)
+    interrupt_restore(injector.cluster, injector.cluster.directory / "backup", "/v1/restore", 1)
 
 
 def finish_restore(injector: FaultInjector) -> None:
