@@ -17,6 +17,18 @@ sliding distinct counts and the memory and disk budgets. The first pass ran on c
 The model's workload inserts, updates, deletes and expires edges, changes their times, deletes neighbours and hubs, splits hubs, drops and adds properties and changes the `ttl`.
 Values include nulls, -0.0, extreme integers, and expressions that give NaN or an error. Edge ids are increasing, small, random, strings or absent.
 
+## Counts
+
+| Check | First pass | Final pass |
+| --- | --- | --- |
+| Model | 32,181 answers in 8 runs; one run had 11 kills, pauses and empty disks | 2,438 answers, 7 faults |
+| Differential | 45,316 replies | 1,485 replies |
+| History | 85,680 checks of rows, 71 faults and membership changes | 21,706 checks of rows, 12 faults |
+| Memory | 1,475 answers, 469 edge deletes; no process ended | 244 answers, 100 edge deletes; no process ended |
+| Suppression | 16 restores | 6 restores |
+
+The final pass found no violation.
+
 ## Findings
 
 1. **Wrong answer, fixed in 5001bd29 and never released.** A sliding window stored a filter's verdicts without the time zones that they had used. A gateway with other `tzdata` than the
@@ -24,6 +36,7 @@ Values include nulls, -0.0, extreme integers, and expressions that give NaN or a
    No random check varied `tzdata`; the bug was found by comparing the code with that of partial aggregates. `test_time_zone_rules.py` covers both.
 2. **Test tool, fixed in b6ebea7a.** The documented command for a long history ran `brief_clock_steps` without separate clocks, and ended with an exception.
    So the first history has no final read, and its checks of dropped events and of the quarantine did not run.
+3. **Test tool, fixed.** `history.run --recreate` interrupted a restore at `PUT /v1/schema`, which a restore has not sent since 14393522. It now does so at the begin command, which sets the schema.
 
 Ten mismatches were no bugs. In seven, the model lacked the null row of an `OPTIONAL MATCH`. In two, a comparison that 0.2.1 accepts is now a type error.
 One was `max` of nodes with string ids, whose order differs between clusters.
