@@ -77,7 +77,7 @@ neighbour, and every aggregate has one of these forms:
 | For `sum`, also `THEN 1` and `ELSE 0` | `sum(CASE WHEN p.declined THEN 1 ELSE 0 END)` |
 | `count(DISTINCT neighbour)`, also under such a `CASE`, on the first hop from one node | `count(DISTINCT c)` |
 
-Counts, sums and averages can use a list's [stored totals](../../docs/storage-engine.md); `min` and `max` read its blocks.
+Counts, sums and averages can use a list's [stored totals](../../docs/storage-engine.md); other aggregates and filters use [partial aggregates](partial-aggregates.md), which `edge_totals` also controls.
 Write a rate as `1.0 * sum(CASE ...) / count(*)`: `avg(CASE ... ELSE 0 END)` makes a row of each edge.
 
 ## Planner rules

@@ -160,7 +160,7 @@ uses transparent huge pages if `/sys/kernel/mm/transparent_hugepage/enabled` is 
 ## Limits
 
 - A read at an old epoch of a list in which very many different edges have changed since then is slow: see the hub's rows above.
-- A hub whose edges have small `int` ids or no ids has no totals, so a sum over it scans the window. If those ids do not
+- A hub whose edges have small `int` ids or no ids has no totals, so a sum over it needs [partial aggregates](partial-aggregates.md). If those ids do not
   follow the time, a window too wide for the window index scans the list.
 - A checkpoint holds one epoch. A replica that loads it cannot serve earlier epochs.
 - A query copies one element in one step. Returning a node of 200 MB takes seconds, and delays other work on the storage

@@ -126,6 +126,7 @@ None is written below that version. A field that a message gains is a `TrailingF
 | Source definition, version 3 | `node_deletes`, `tombstones`, the listed properties and the message formats. The mapping of an earlier version is translated on each read. |
 | Backup manifest, version 3 | The encoding of version 2. It marks a backup with any addition of this table. A divided backup also has the files `snapshot` and `shard-I`. |
 | `storage/runs/EPOCH-PARTITION`, version 1 | A bulk load's rows, until their checkpoint exists |
+| Partial result of `stDev` | A boolean among the values announces their count, sum and sum of squares |
 | `identity` | A last line with the log's id |
 | Metadata | `stream-hash-bytes`, `load/activity`, `clock/last_offset`, an offset in `clock/unconfirmed`, `source/recovery/` and `source/unlisted-skips/` |
 | Messages | Types 63 and 69 (capacity), 66 to 68 (hub merges), 86 to 90 (relayed requests) and 112 to 117 (bulk loads); flag 4 of a sub-request (time offset); bit `0x40` of a scan cursor; a `Schema` with the prefix 4 |
