@@ -30,7 +30,8 @@ def test_new_connection_to_a_disconnected_gateway_reads_no_older_epoch(tmp_path:
         client = cluster.create_client(0)
         cluster.create_client(1).fetch_rows("RETURN 1")
         with cluster.disconnect_nodes([cluster.get_nodes("gateway")[1]["id"]]):
-            first_epoch = client.append_events([{"op": "noop"}])["epoch"]
+            client.append_events([{"op": "noop"}])
+            first_epoch = client.post_query("RETURN 1").get_success_body()["epoch"]
             reply = cluster.create_client(1).post_query("RETURN 1")
-    if reply.status == 200 and reply.body["epoch"] < first_epoch:
+    if reply.get_success_body()["epoch"] < first_epoch:
         raise BugIsPresent(f"epoch {reply.body['epoch']} was read after epoch {first_epoch}")

@@ -1,5 +1,6 @@
 """Nodes on one file system leave room for each other's checkpoints."""
 
+import time
 from pathlib import Path
 
 from harness.cluster import Cluster
@@ -27,4 +28,8 @@ def test_checkpoints_of_nodes_that_share_a_disk_fit(tmp_path: Path) -> None:
         assert "low on disk space" in str(reply.body)
         # Each of the 72 checkpoints holds all notes. The reserve takes 64 MiB.
         assert 96 << 20 < 72 * 10_000 * (seq - 1) < 224 << 20
-        client.append_events([{"op": "delete_node", "label": "A", "id": 1}])
+        # The checkpoints start once the horizon has passed the upserts.
+        for seq in range(1, 61):
+            events = [{"op": "delete_node", "label": "A", "id": 1}]
+            client.post_events("deletes", events, seq, timeout_ms=10_000).get_success_body()
+            time.sleep(1)
