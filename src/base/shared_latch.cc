@@ -11,6 +11,8 @@ namespace {
 
 // Longer than almost every write, unless the writer is preempted.
 constexpr Duration kReaderSpinTimeout = 80us;
+// Longer than the interval between a writer's calls of admit_readers.
+constexpr Duration kReaderTryTimeout = 20us;
 // Enough for a spinning reader to enter. A sleeping one makes try_lock fail.
 constexpr Duration kReaderEntryTimeout = 5us;
 constexpr Duration kMaxDrainTimeout = 1s;
@@ -51,18 +53,27 @@ void latch_internal::assign_slot_index() {
   reader_thread.slot_index = reservation.get_index();
 }
 
-void SharedLatch::wait_for_writer(ReaderSlot& slot) {
+bool SharedLatch::wait_for_writer(ReaderSlot& slot, bool may_sleep) {
+  LatchCounts& counts = latch_internal::reader_thread.counts;
   ++waiting_reader_count_;
   const auto is_unlocked = [this] { return !is_locked_.load(); };
   do {
     ++slot.sequence;
-    if (!spin_until(is_unlocked, kReaderSpinTimeout)) {
+    if (!spin_until(is_unlocked, may_sleep ? kReaderSpinTimeout : kReaderTryTimeout)) {
+      if (!may_sleep) {
+        ++counts.conflict_count;
+        has_conflict_.store(true, std::memory_order_relaxed);
+        --waiting_reader_count_;
+        return false;
+      }
+      ++counts.sleep_count;
       std::unique_lock lock(sleep_mutex_);
       unlocked_.wait(lock, is_unlocked);
     }
     ++slot.sequence;
   } while (!is_unlocked());
   --waiting_reader_count_;
+  return true;
 }
 
 bool SharedLatch::try_lock() {

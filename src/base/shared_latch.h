@@ -4,7 +4,8 @@
 // current ones, but only up to a timeout, after which it admits readers again. So a preempted
 // reader does not stall the other readers, and readers may acquire latches in any order.
 // Neither side starves: the timeout doubles with each failure, and the readers that waited for one
-// write enter before the next. See journal/design/shared-readers.md.
+// write enter before the next. A reader on an event loop uses try_hold_shared, which never sleeps.
+// See journal/design/shared-readers.md.
 //
 // Threads: any number read. One at a time calls the writer's functions, and holds no other latch.
 #pragma once
@@ -21,6 +22,12 @@ namespace epochgraph {
 
 inline constexpr std::size_t kMaxReaderThreadCount = 256;
 
+// Of one reader thread.
+struct LatchCounts {
+  std::uint64_t conflict_count = 0;  // Calls of try_hold_shared that returned false.
+  std::uint64_t sleep_count = 0;     // Sleeps in hold_shared.
+};
+
 namespace latch_internal {
 
 struct alignas(kCacheLineAlignment) ReaderSlot {
@@ -32,6 +39,7 @@ struct ReaderThread {
   std::size_t slot_index = kMaxReaderThreadCount;  // Assigned by the first ReadLatchScope.
   std::size_t scope_count = 0;
   ReaderSlot* last_held = nullptr;
+  LatchCounts counts;
 };
 
 constinit inline thread_local ReaderThread reader_thread;
@@ -39,6 +47,8 @@ constinit inline thread_local ReaderThread reader_thread;
 void assign_slot_index();
 
 }  // namespace latch_internal
+
+inline const LatchCounts& get_thread_latch_counts() { return latch_internal::reader_thread.counts; }
 
 // Its destructor releases the latches that this thread has acquired since its construction.
 class ReadLatchScope {
@@ -70,33 +80,54 @@ class SharedLatch {
  public:
   // Acquires the latch until the thread's innermost ReadLatchScope ends. Does nothing if the thread
   // holds it already, or has no scope: such a thread must not run concurrently with the writer.
-  void hold_shared() {
-    using latch_internal::reader_thread;
-    if (reader_thread.scope_count == 0) return;
-    ReaderSlot& slot = slots_[reader_thread.slot_index];
-    const std::uint64_t sequence = slot.sequence.load(std::memory_order_relaxed);
-    if (sequence % 2 == 1) return;
-    slot.sequence.store(sequence + 1);
-    if (is_locked_.load()) [[unlikely]] {
-      wait_for_writer(slot);
-    }
-    slot.previous_held = reader_thread.last_held;
-    reader_thread.last_held = &slot;
-  }
+  void hold_shared() { acquire_shared(/*may_sleep=*/true); }
+  // Like hold_shared, but returns false if the writer keeps the latch for more than a few
+  // microseconds. The caller does other work, and tries again.
+  [[nodiscard]] bool try_hold_shared() { return acquire_shared(/*may_sleep=*/false); }
 
   // Returns false if a reader is slow to leave or to enter. The caller should do other work first.
   bool try_lock();
   void lock();
   void unlock();
+  // For the writer, wherever the data is consistent. If it holds the latch and readers wait, it
+  // lets them enter and then locks again.
+  void admit_readers() {
+    if (waiting_reader_count_.load(std::memory_order_relaxed) == 0 || !is_locked_) [[likely]]
+      return;
+    unlock();
+    lock();
+  }
+  // True if try_hold_shared has failed since the last call. A writer with further steps then
+  // pauses, so that the reader's next attempt succeeds.
+  bool take_reader_conflict() {
+    return has_conflict_.load(std::memory_order_relaxed) &&
+           has_conflict_.exchange(false, std::memory_order_relaxed);
+  }
 
  private:
   using ReaderSlot = latch_internal::ReaderSlot;
   static constexpr Duration kInitialDrainTimeout = 40us;
 
-  void wait_for_writer(ReaderSlot& slot);
+  bool acquire_shared(bool may_sleep) {
+    using latch_internal::reader_thread;
+    if (reader_thread.scope_count == 0) return true;
+    ReaderSlot& slot = slots_[reader_thread.slot_index];
+    const std::uint64_t sequence = slot.sequence.load(std::memory_order_relaxed);
+    if (sequence % 2 == 1) return true;
+    slot.sequence.store(sequence + 1);
+    if (is_locked_.load()) [[unlikely]] {
+      if (!wait_for_writer(slot, may_sleep)) return false;
+    }
+    slot.previous_held = reader_thread.last_held;
+    reader_thread.last_held = &slot;
+    return true;
+  }
+  // Returns true if `slot` holds the latch.
+  bool wait_for_writer(ReaderSlot& slot, bool may_sleep);
 
   alignas(kCacheLineAlignment) std::atomic<bool> is_locked_ = false;
   alignas(kCacheLineAlignment) std::atomic<std::uint32_t> waiting_reader_count_ = 0;
+  std::atomic<bool> has_conflict_ = false;
   Duration drain_timeout_ = kInitialDrainTimeout;
   // The reader at which the last try_lock timed out, if it did.
   const ReaderSlot* blocking_slot_ = nullptr;

@@ -53,6 +53,36 @@ TEST(SharedLatchTest, AdmitsReadersWhileTheWriterWaitsForASlowReader) {
   EXPECT_FALSE(has_written);
 }
 
+TEST(SharedLatchTest, FailedAttemptLeavesTheLatchFreeAndIsReportedOnce) {
+  SharedLatch latch;
+  const LatchCounts initial_counts = get_thread_latch_counts();
+  const ReadLatchScope scope;
+  latch.lock();
+  EXPECT_FALSE(latch.try_hold_shared());
+  latch.unlock();
+  EXPECT_EQ(get_thread_latch_counts().conflict_count, initial_counts.conflict_count + 1);
+  EXPECT_EQ(get_thread_latch_counts().sleep_count, initial_counts.sleep_count);
+  EXPECT_TRUE(latch.take_reader_conflict());
+  EXPECT_FALSE(latch.take_reader_conflict());
+  EXPECT_TRUE(try_write_on_other_thread(latch));
+  EXPECT_TRUE(latch.try_hold_shared());
+  EXPECT_FALSE(try_write_on_other_thread(latch));
+}
+
+TEST(SharedLatchTest, ReaderEntersDuringAWriteThatAdmitsReaders) {
+  SharedLatch latch;
+  bool has_read = false;
+  const std::lock_guard lock(latch);
+  const std::jthread reader([&] {
+    const ReadLatchScope scope;
+    latch.hold_shared();
+    has_read = true;
+  });
+  while (!has_read) latch.admit_readers();
+  const ReadLatchScope scope;
+  EXPECT_FALSE(latch.try_hold_shared());
+}
+
 // Every thread runs until all have reached their count, so starvation or a deadlock is a timeout.
 TEST(SharedLatchTest, ExcludesWritersFromReadersThatNestInOppositeOrders) {
   struct Counters {

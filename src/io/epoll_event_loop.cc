@@ -45,6 +45,8 @@ EpollEventLoop::EpollEventLoop(std::size_t compute_thread_count)
                                                  WorkerPool::Scheduling::kBatch),
                     std::make_unique<WorkerPool>("query", 2, WorkerPool::Scheduling::kBatch),
                     std::make_unique<WorkerPool>("large-input", compute_thread_count,
+                                                 WorkerPool::Scheduling::kBatch),
+                    std::make_unique<WorkerPool>("replica", compute_thread_count,
                                                  WorkerPool::Scheduling::kBatch)},
       iteration_time_(get_time()),
       random_generator_(generate_seed()) {

@@ -80,6 +80,9 @@ class EpollEventLoop final : public EventLoop {
   // The total time spent waiting for events.
   Duration get_idle_time() const { return idle_time_; }
   std::uint64_t get_iteration_count() const { return iteration_count_; }
+  // The loop's streams count their system calls that send data.
+  void record_send() { ++send_count_; }
+  std::uint64_t get_send_count() const { return send_count_; }
   const IterationMonitor& get_iteration_monitor() const { return iteration_monitor_; }
 
  private:
@@ -109,7 +112,7 @@ class EpollEventLoop final : public EventLoop {
   std::vector<Task> deferred_tasks_;
   std::vector<Task> running_tasks_;
   std::deque<Task> background_tasks_;
-  std::array<std::unique_ptr<WorkerPool>, 5> worker_pools_;  // Indexed by WorkerQueue.
+  std::array<std::unique_ptr<WorkerPool>, 6> worker_pools_;  // Indexed by WorkerQueue.
 
   std::mutex posted_mutex_;
   std::vector<Task> posted_tasks_;  // Guarded by posted_mutex_.
@@ -126,6 +129,7 @@ class EpollEventLoop final : public EventLoop {
   MonotonicTime iteration_time_;
   Duration idle_time_{};
   std::uint64_t iteration_count_ = 0;
+  std::uint64_t send_count_ = 0;
   IterationMonitor iteration_monitor_;
   MonotonicTime next_stall_log_time_;
   std::mt19937_64 random_generator_;

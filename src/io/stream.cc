@@ -338,6 +338,7 @@ Status Stream::write_output() {
       }
       if (unsent_.empty()) return {};
     }
+    loop_->record_send();
     const ssize_t size = send(get_descriptor(), unsent_.data() + unsent_offset_,
                               unsent_.size() - unsent_offset_, MSG_NOSIGNAL);
     if (size < 0 && !is_transient_error(errno)) return make_socket_error();
