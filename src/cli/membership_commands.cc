@@ -24,18 +24,24 @@ struct LocalOptions {
   std::string name;
   std::string role = "storage";
   std::string failure_domain;
+  std::string site;
 };
 
 void list_nodes(const NodesOptions& options) {
   std::vector<std::vector<std::string>> rows{
       {"id", "roles", "address", "failure domain", "partitions", "change"}};
-  for (const NodeListing& node : MembershipClient(options.client).fetch_membership().nodes) {
+  const std::vector<NodeListing> nodes = MembershipClient(options.client).fetch_membership().nodes;
+  const bool has_sites =
+      std::ranges::any_of(nodes, [](const auto& node) { return !node.site.empty(); });
+  if (has_sites) rows.back().emplace_back("site");
+  for (const NodeListing& node : nodes) {
     std::string change = node.is_draining ? "draining" : "";
     if (!node.incoming_partitions.empty()) {
       change = fmt::format("copying partition {}", fmt::join(node.incoming_partitions, ", "));
     }
     rows.push_back({node.name, fmt::to_string(fmt::join(node.roles, ", ")), node.address,
                     node.failure_domain, fmt::to_string(fmt::join(node.partitions, " ")), change});
+    if (has_sites) rows.back().push_back(node.site);
   }
   fmt::print("{}", format_table(std::move(rows)));
 }
@@ -72,6 +78,7 @@ NodeConfig plan_local_node(const ClusterConfig& config, const LocalOptions& opti
   };
   server.name = fmt::format("n{}", server.id);
   server.failure_domain = options.failure_domain.empty() ? server.name : options.failure_domain;
+  server.site = options.site;
   get_or_throw(assign_role(server, options.role));
   if (server.is_gateway) {
     server.http_address = allocate_address();
@@ -152,6 +159,8 @@ void add_membership_commands(CLI::App& app) {
   add.add_option("--role", add_options.role, "storage (default), sequencer or gateway")
       ->type_name("ROLE");
   add.add_option("--failure-domain", add_options.failure_domain, "Default: the node's id")
+      ->type_name("NAME");
+  add.add_option("--site", add_options.site, "Required if the cluster has sites")
       ->type_name("NAME");
   CLI::App& remove = *cluster.add_subcommand("remove-node", "Drain, remove and stop a node");
   remove.add_option("--node", bind_local_command(remove, remove_local_node).name, "The node's id")

@@ -8,6 +8,7 @@
 #include "base/codec.h"
 #include "base/text.h"
 #include "io/socket_address.h"
+#include "sequencer/membership/site_rules.h"
 
 namespace epochgraph {
 namespace {
@@ -45,6 +46,7 @@ void check_nodes(const ClusterConfig& config) {
   std::set<std::string> names;
   std::set<ServerId> numbers;
   std::set<std::string> addresses;
+  std::vector<ServerDescriptor> current_servers;
   for (const NodeConfig& node : config.nodes) {
     const ServerDescriptor& server = node.server;
     get_or_throw(validate_server(server));
@@ -58,7 +60,9 @@ void check_nodes(const ClusterConfig& config) {
         throw_error(kInvalid, "address {} is used twice", address);
     }
     check_credentials(node, config.security);
+    current_servers.push_back(server);
   }
+  get_or_throw(validate_sites(current_servers));
 }
 
 void check_placement(const Topology& topology) {
@@ -153,6 +157,9 @@ Status validate_new_config(const ClusterConfig& config) {
                         quote_text(domain));
     }
   }
+  if (const std::vector<std::string> violations = describe_site_violations(topology);
+      !violations.empty())
+    return make_error(kInvalid, "{}", violations.front());
   return {};
 }
 

@@ -54,7 +54,7 @@ struct ClusterConfig {
 
 // Checks references, uniqueness, settings, and the credentials that addresses off loopback require.
 Status validate_config(const ClusterConfig& config);
-// Also checks the placement against the failure domains, which may change after the first start.
+// Also checks the placement against the failure domains and sites, which may change later.
 Status validate_new_config(const ClusterConfig& config);
 
 // Both validate the result. `source_name` appears in error messages.

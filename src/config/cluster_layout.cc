@@ -10,6 +10,7 @@
 #include <tuple>
 
 #include "io/socket_address.h"
+#include "sequencer/membership/site_rules.h"
 
 namespace epochgraph {
 namespace {
@@ -22,8 +23,8 @@ constexpr std::size_t kClusterIdBytes = 8;
 constexpr std::uint32_t kMinPartitionsForFiveSequencers = 20;
 constexpr std::uint32_t kPartitionsPerGateway = 2;
 
-// Adds nodes one at a time, each on the host whose failure domain has the fewest nodes of that
-// role.
+// Adds nodes one at a time, each on the host whose site and failure domain have the fewest nodes of
+// that role.
 class NodeAllocator {
  public:
   explicit NodeAllocator(const std::vector<HostDescriptor>& hosts)
@@ -31,14 +32,16 @@ class NodeAllocator {
 
   void add_nodes(std::uint32_t count, bool ServerDescriptor::* role,
                  bool HostDescriptor::* is_allowed) {
+    std::map<std::string, int> site_counts;
     std::map<std::string, int> domain_counts;
     std::vector<int> host_counts(hosts_.size());
     const auto rank_host = [&](std::size_t index) {
-      // Sequencers need distinct domains; the other roles need evenly loaded hosts.
-      const int domain_count = domain_counts[hosts_[index].failure_domain];
+      // Sequencers need distinct sites and domains; the other roles need evenly loaded hosts.
+      const std::pair location_counts(site_counts[hosts_[index].site],
+                                      domain_counts[hosts_[index].failure_domain]);
       return std::tuple(!(hosts_[index].*is_allowed),
-                        role == &ServerDescriptor::is_sequencer ? domain_count : 0,
-                        host_counts[index], domain_count, node_indexes_[index].size());
+                        role == &ServerDescriptor::is_sequencer ? location_counts : std::pair(0, 0),
+                        host_counts[index], location_counts, node_indexes_[index].size());
     };
     for (std::uint32_t added_count = 0; added_count < count; ++added_count) {
       std::size_t host_index = 0;
@@ -51,6 +54,7 @@ class NodeAllocator {
         throw_error(ErrorCode::kInvalidRequest, "no host has the role {}",
                     get_role_names(server)[0]);
       }
+      ++site_counts[host.site];
       ++domain_counts[host.failure_domain];
       ++host_counts[host_index];
     }
@@ -119,6 +123,7 @@ class NodeAllocator {
     server.name = fmt::format("n{}", server.id);
     server.*role = true;
     server.failure_domain = host.failure_domain.empty() ? server.name : host.failure_domain;
+    server.site = host.site;
     return server;
   }
 
@@ -137,28 +142,33 @@ std::uint32_t choose_sequencer_count(const std::vector<HostDescriptor>& hosts,
   // three.
   const bool is_local = hosts.front().failure_domain.empty();
   if (!is_local && std::ranges::count_if(hosts, &HostDescriptor::runs_sequencers) < 5) return 3;
+  std::set<std::string_view> sites;
   std::set<std::string_view> domains;
   for (const HostDescriptor& host : hosts) {
-    if (host.runs_sequencers) domains.insert(host.failure_domain);
+    if (!host.runs_sequencers) continue;
+    sites.insert(host.site);
+    domains.insert(host.failure_domain);
   }
+  if (sites.size() >= kMinRedundantSiteCount) domains = sites;  // As in number_failure_domains.
   // Of five, two would share a domain, and a reboot could then need all five (raft/quorum.h).
   if (domains.size() == 3 || domains.size() == 4) return 6;
   return partition_count >= kMinPartitionsForFiveSequencers ? 5 : 3;
 }
 
-// If every partition has a replica in every failure domain, each server of a domain gets a range of
-// partitions. There are then fewer replica sets than servers, also if the domains differ in size.
+// `group` is the site or the failure domain, and every partition has one replica in each. Each
+// server of a group gets a range of partitions. There are then fewer replica sets than servers,
+// also if the groups differ in size.
 void align_replica_sets(const std::vector<ServerDescriptor>& servers,
+                        std::string ServerDescriptor::* group,
                         std::vector<PartitionPlacement>& partitions) {
-  std::map<std::string, std::vector<ServerId>> domain_replicas;
+  std::map<std::string, std::vector<ServerId>> group_replicas;
   for (PartitionPlacement& partition : partitions) {
     for (const ServerId id : std::exchange(partition.replicas, {})) {
-      domain_replicas[std::ranges::find(servers, id, &ServerDescriptor::id)->failure_domain]
-          .push_back(id);
+      group_replicas[(*std::ranges::find(servers, id, &ServerDescriptor::id)).*group].push_back(id);
     }
   }
   std::set<std::vector<ServerId>> columns;
-  for (auto& [domain, replicas] : domain_replicas) {
+  for (auto& [name, replicas] : group_replicas) {
     std::ranges::sort(replicas);
     columns.insert(std::move(replicas));
   }
@@ -182,7 +192,8 @@ void add_layout_options(CLI::App& command, LayoutOptions& options) {
   add_count("--storage-nodes", options.storage_node_count, kMaxPartitionCount * kMaxReplicaCount,
             "Storage processes (default: one per host; locally one per replica)");
   add_count("--sequencers", options.sequencer_count, kMaxSequencerCount,
-            "Sequencers (default 3; from 5 hosts: 6 in 3 or 4 zones, else 5 from 20 partitions)");
+            "Sequencers (default 3; from 5 hosts: 6 in 3 or 4 zones or sites, else 5 from 20 "
+            "partitions)");
   add_count("--gateways", options.gateway_count, kMaxGatewayCount,
             "Gateways (default: one per host; locally by partitions and cores, at least 2)");
   command.add_flag("--colocate-gateways", options.are_gateways_colocated,
@@ -255,13 +266,17 @@ Result<std::vector<PartitionPlacement>> place_replicas(const std::vector<ServerD
   struct Candidate {
     ServerId id;
     Domain* domain = nullptr;
+    int* site_replica_count = nullptr;
     int replica_count = 0;
   };
+  std::map<std::string, int> site_replica_counts;  // Of the current partition.
   std::map<std::string, Domain> domains;
   std::vector<Candidate> candidates;
   for (const ServerDescriptor& server : servers) {
     if (!server.is_storage) continue;
-    ++candidates.emplace_back(Candidate{server.id, &domains[server.failure_domain]})
+    ++candidates
+          .emplace_back(Candidate{server.id, &domains[server.failure_domain],
+                                  &site_replica_counts[server.site]})
           .domain->server_count;
   }
   if (domains.size() < replica_count) {
@@ -275,21 +290,28 @@ Result<std::vector<PartitionPlacement>> place_replicas(const std::vector<ServerD
   // sets, so a traversal crosses few servers and few failure combinations lose a majority.
   std::vector<PartitionPlacement> partitions(partition_count);
   for (std::uint32_t partition = 0; partition < partition_count; ++partition) {
+    for (auto& [site, count] : site_replica_counts) count = 0;
     const auto rank_candidate = [&](const Candidate& candidate) {
       const Domain& domain = *candidate.domain;
-      return std::tuple(domain.last_partition == partition, candidate.replica_count,
+      return std::tuple(domain.last_partition == partition, *candidate.site_replica_count,
+                        candidate.replica_count,
                         static_cast<double>(domain.replica_count) / domain.server_count,
                         -domain.server_count);
     };
     for (std::uint32_t replica = 0; replica < replica_count; ++replica) {
       Candidate& chosen = *std::ranges::min_element(candidates, {}, rank_candidate);
       ++chosen.replica_count;
+      ++*chosen.site_replica_count;
       ++chosen.domain->replica_count;
       chosen.domain->last_partition = partition;
       partitions[partition].replicas.push_back(chosen.id);
     }
   }
-  if (domains.size() == replica_count) align_replica_sets(servers, partitions);
+  if (domains.size() == replica_count) {
+    align_replica_sets(servers, &ServerDescriptor::failure_domain, partitions);
+  } else if (replica_count > 1 && site_replica_counts.size() == replica_count) {
+    align_replica_sets(servers, &ServerDescriptor::site, partitions);
+  }
   return partitions;
 }
 

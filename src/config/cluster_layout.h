@@ -23,6 +23,7 @@ struct HostDescriptor {
   bool runs_sequencers = true;
   bool runs_gateways = true;
   bool runs_storage = true;
+  std::string site;
 };
 
 // A count of 0 selects the default.
@@ -44,8 +45,8 @@ struct LayoutOptions {
 void add_layout_options(CLI::App& command, LayoutOptions& options);
 
 // Returns a configuration with a fresh id and hash key and without credentials. Nodes are spread
-// evenly over the failure domains and their hosts. Each host uses consecutive ports from the base
-// port: its gateways' HTTP ports, their Bolt ports, then one port per node.
+// evenly over the sites, their failure domains and their hosts. Each host uses consecutive ports
+// from the base port: its gateways' HTTP ports, their Bolt ports, then one port per node.
 Result<ClusterConfig> plan_cluster(const LayoutOptions& options,
                                    const std::vector<HostDescriptor>& hosts,
                                    std::uint32_t max_default_gateway_count);
@@ -55,7 +56,8 @@ Result<ClusterConfig> plan_cluster(const LayoutOptions& options,
 Result<ClusterConfig> plan_deployment(LayoutOptions options,
                                       const std::vector<HostDescriptor>& hosts);
 
-// Gives each partition the least loaded storage servers in distinct failure domains.
+// Gives each partition the least loaded storage servers in distinct failure domains, spread evenly
+// over the sites.
 Result<std::vector<PartitionPlacement>> place_replicas(const std::vector<ServerDescriptor>& servers,
                                                        std::uint32_t partition_count,
                                                        std::uint32_t replica_count);

@@ -60,7 +60,7 @@ class TableReader {
 
 NodeConfig parse_node(const toml::table& table) {
   const TableReader reader(table, {"id", "number", "roles", "address", "http", "bolt",
-                                   "failure_domain", "listen_host", "initial", "removed"});
+                                   "failure_domain", "site", "listen_host", "initial", "removed"});
   NodeConfig node{.listen_host = reader.get_optional<std::string>("listen_host"),
                   .is_initial = reader.get_optional("initial", true),
                   .is_removed = reader.get_optional("removed", false)};
@@ -75,6 +75,7 @@ NodeConfig parse_node(const toml::table& table) {
   server.bolt_address = reader.get_optional<std::string>("bolt");
   server.failure_domain = reader.get_optional("failure_domain", server.name);
   if (server.failure_domain.empty()) throw_at(table, "`failure_domain` must not be empty");
+  server.site = reader.get_optional<std::string>("site");
   for (const toml::node& role : reader.get_required<toml::array>("roles")) {
     const Status status = assign_role(server, convert_node<std::string>(role, "roles").get());
     if (!status) throw_at(role, status.get_error().message);
@@ -164,6 +165,7 @@ void append_node(std::string& output, const NodeConfig& node) {
   append_text_key(output, "http", server.http_address);
   append_text_key(output, "bolt", server.bolt_address);
   append_text_key(output, "failure_domain", server.failure_domain);
+  append_text_key(output, "site", server.site);
   append_text_key(output, "listen_host", node.listen_host);
   if (!node.is_initial) output += "initial = false\n";
   if (node.is_removed) output += "removed = true\n";

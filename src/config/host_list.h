@@ -1,5 +1,6 @@
-// The host list of `config generate`. Each line is `HOST [FAILURE_DOMAIN [ROLE,ROLE...]]`, and "#"
-// starts a comment. By default a host is its own failure domain and may run every role.
+// The host list of `config generate`. Each line is `HOST [FAILURE_DOMAIN [ROLE,ROLE...]]
+// [site=SITE]`, and "#" starts a comment. By default a host is its own failure domain and may run
+// every role.
 #pragma once
 
 #include <string>

@@ -25,6 +25,16 @@ void visit_version4_fields(auto& schema, const auto& visit_fields) {
 
 }  // namespace
 
+void StoredServer::encode(ByteWriter& writer) const {
+  encode_values(writer, id, name, is_sequencer, is_gateway, is_storage, peer_address, http_address,
+                bolt_address, failure_domain, is_draining);
+}
+
+void StoredServer::decode(ByteReader& reader) {
+  decode_values(reader, id, name, is_sequencer, is_gateway, is_storage, peer_address, http_address,
+                bolt_address, failure_domain, is_draining);
+}
+
 void StoredProperty::encode(ByteWriter& writer) const {
   encode_values(writer, name, type, is_indexed);
 }
@@ -69,6 +79,8 @@ void StoredCatalog::encode(ByteWriter& writer) const {
   encode_values(writer, load, has_suppressions, merging_node);
   schema.encode_version4_fields(writer);
   encode_values(writer, pending_gap_ms, confirmed_gap_ms);
+  for (const StoredServer& server : topology.servers)
+    encode_values(writer, server.site, server.awaits_replicas);
 }
 
 void StoredCatalog::decode(ByteReader& reader) {
@@ -82,6 +94,8 @@ void StoredCatalog::decode(ByteReader& reader) {
   decode_values(reader, load, has_suppressions, merging_node);
   schema.decode_version4_fields(reader);
   decode_values(reader, pending_gap_ms, confirmed_gap_ms);
+  for (StoredServer& server : topology.servers)
+    decode_values(reader, server.site, server.awaits_replicas);
 }
 
 }  // namespace epochgraph::format

@@ -14,6 +14,7 @@
 
 namespace epochgraph::format {
 
+// Encodes only the fields of version 1. StoredCatalog encodes the others.
 struct StoredServer {
   ServerId id;
   std::string name;
@@ -25,6 +26,11 @@ struct StoredServer {
   std::string bolt_address;
   std::string failure_domain;
   bool is_draining = false;
+  std::string site;  // Since version 4, like the following field.
+  bool awaits_replicas = false;
+
+  void encode(ByteWriter& writer) const;
+  void decode(ByteReader& reader);
 };
 
 struct StoredPlacement {
@@ -44,7 +50,7 @@ struct StoredFormerName {
   std::uint32_t drop_number = 0;
 };
 
-// Encodes only the fields of version 1. StoredCatalog encodes the others.
+// Is encoded like StoredServer.
 struct StoredProperty {
   std::string name;
   std::uint8_t type = 0;
@@ -76,7 +82,7 @@ struct StoredTtl {
   std::string duration_text;
 };
 
-// Is encoded like StoredProperty.
+// Is encoded like StoredServer.
 struct StoredEdgeType {
   std::string name;
   std::uint8_t id_type = 0;

@@ -45,9 +45,24 @@ void demote_changed_indexes(const Schema& previous, Catalog& catalog) {
 
 }  // namespace
 
+void ServerDescriptor::encode(ByteWriter& writer) const {
+  format::convert_fields<format::StoredServer>(*this).encode(writer);
+}
+
+void ServerDescriptor::decode(ByteReader& reader) {
+  format::StoredServer stored;
+  stored.decode(reader);
+  *this = format::convert_fields<ServerDescriptor>(stored);
+}
+
 const ServerDescriptor* Topology::find_server(ServerId id) const {
   const auto server = std::ranges::lower_bound(servers, id, {}, &ServerDescriptor::id);
   return server != servers.end() && server->id == id ? &*server : nullptr;
+}
+
+std::string_view Topology::get_site(ServerId id) const {
+  const ServerDescriptor* server = find_server(id);
+  return server != nullptr ? std::string_view(server->site) : std::string_view();
 }
 
 std::vector<ServerId> Topology::get_sequencers() const {

@@ -7,6 +7,7 @@
 #include <memory>
 #include <optional>
 #include <string>
+#include <string_view>
 #include <vector>
 
 #include "base/ids.h"
@@ -30,6 +31,13 @@ struct ServerDescriptor {
   std::string bolt_address;  // Gateways only.
   std::string failure_domain;
   bool is_draining = false;  // Its replicas and its vote are moving to other servers.
+  // The following fields exist from cluster version 4 on, and only a Catalog encodes them.
+  std::string site;  // The data center of `failure_domain`. Empty in a cluster without sites.
+  // Its replicas were rebuilt on other servers while it was down, and have not moved back.
+  bool awaits_replicas = false;
+
+  void encode(ByteWriter& writer) const;
+  void decode(ByteReader& reader);
   bool operator==(const ServerDescriptor&) const = default;
 };
 
@@ -47,6 +55,8 @@ struct Topology {
   bool is_rebalancing = false;
 
   const ServerDescriptor* find_server(ServerId id) const;
+  // Empty if `id` is unknown or has no site.
+  std::string_view get_site(ServerId id) const;
   std::vector<ServerId> get_sequencers() const;
   // The partitions of which `id` is a replica or a learner.
   std::vector<PartitionId> get_hosted_partitions(ServerId id) const;

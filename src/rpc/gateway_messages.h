@@ -141,6 +141,7 @@ struct AdvancePositions {
 // server again cancels its drain.
 struct AddServer {
   ServerDescriptor server;
+  TrailingField<std::string> site;  // Of `server`, whose own encoding omits it.
 };
 // Starts to move the server's replicas and vote elsewhere. The server may be down.
 struct DrainServer {

@@ -19,6 +19,15 @@ Schema make_schema(std::string_view label_fields, std::string_view type_fields =
       label_fields, type_fields));
 }
 
+TEST(AddServerTest, AppendsTheSiteToTheEncodingOfVersion3) {
+  const ServerDescriptor server{.id = ServerId(7), .name = "n", .failure_domain = "z", .site = "s"};
+  const std::string third_version = "07016e000000000000017a00";
+  EXPECT_EQ(absl::BytesToHexString(encode_to_string(AddServer{server})), third_version);
+  const std::string bytes = encode_to_string(AddServer{server, {server.site}});
+  EXPECT_EQ(absl::BytesToHexString(bytes), third_version + "0173");
+  EXPECT_EQ(decode_from_string<AddServer>(bytes)->site.value, "s");
+}
+
 TEST(GatewayMessagesTest, SchemaCommandHasNewFieldsOnlyIfItUsesThem) {
   const std::string third_version = "01014101010178010001014500010000010174050000";
   for (const auto& [command, expected_bytes] :

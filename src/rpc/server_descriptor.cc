@@ -31,6 +31,7 @@ void write_server_fields(JsonWriter& writer, const ServerDescriptor& server) {
   if (!server.http_address.empty()) writer.write_key("http").write_string(server.http_address);
   if (!server.bolt_address.empty()) writer.write_key("bolt").write_string(server.bolt_address);
   writer.write_key("failure_domain").write_string(server.failure_domain);
+  if (!server.site.empty()) writer.write_key("site").write_string(server.site);
 }
 
 Status assign_role(ServerDescriptor& server, std::string_view role_name) {
@@ -62,6 +63,7 @@ Status validate_id(std::string_view description, std::string_view id) {
 
 Status validate_server(const ServerDescriptor& server) {
   RETURN_IF_ERROR(validate_id("node id", server.name));
+  if (!server.site.empty()) RETURN_IF_ERROR(validate_id("site", server.site));
   if (!server.is_sequencer && !server.is_gateway && !server.is_storage) {
     return make_error(kInvalid, "node {} has no role", server.name);
   }

@@ -95,7 +95,7 @@ struct SequencerSettings {
                   "Memory for replicated indexes on a storage node; those with the most reads per "
                   "byte get it.");
     visitor.visit("rebuild_delay_ms", rebuild_delay_ms,
-                  "Silence after which a storage node's replicas are rebuilt on spares; 0: never.");
+                  "Silence after which a storage node's replicas are rebuilt elsewhere; 0: never.");
     visitor.visit("max_concurrent_moves", max_concurrent_moves,
                   "Replicas that are copied to other storage nodes at the same time.");
     erasure.visit_settings(visitor);

@@ -16,9 +16,9 @@ void ReplicaSelector::set_placement(const Topology& topology) {
   const auto get_distance = [&](const Replica& replica) {
     if (replica.server == own_server_) return 0;
     const ServerDescriptor* server = topology.find_server(replica.server);
-    const bool is_in_own_domain = own_descriptor != nullptr && server != nullptr &&
-                                  server->failure_domain == own_descriptor->failure_domain;
-    return is_in_own_domain ? 1 : 2;
+    if (own_descriptor == nullptr || server == nullptr) return 2;
+    if (server->site != own_descriptor->site) return 3;
+    return server->failure_domain == own_descriptor->failure_domain ? 1 : 2;
   };
   partitions_.resize(partitions.size());
   avoided_count_ = 0;

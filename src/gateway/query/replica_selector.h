@@ -19,10 +19,10 @@ namespace epochgraph {
 
 class ReplicaSelector {
  public:
-  // The replica of `own_server` is preferred, then one in its failure domain. Among the others,
-  // gateways with consecutive values of `gateway_index` prefer different replicas. Those that
-  // prefer the same one have different substitutes, so that the survivors share the load of a
-  // failure.
+  // The replica of `own_server` is preferred, then one in its failure domain, then in its site.
+  // Among the others, gateways with consecutive values of `gateway_index` prefer different
+  // replicas. Those that prefer the same one have different substitutes, so that the survivors
+  // share the load of a failure.
   ReplicaSelector(ServerId own_server, std::size_t gateway_index)
       : own_server_(own_server), gateway_index_(gateway_index) {}
 

@@ -137,7 +137,9 @@ Status CommandExecutor::execute_command(const AddServer& command) {
                       "and an empty data directory",
                       command.server.name, command.server.id);
   }
-  return change_topology([&](Topology& topology) { return add_server(topology, command.server); });
+  ServerDescriptor server = command.server;
+  server.site = command.site.value.value_or("");
+  return change_topology([&](Topology& topology) { return add_server(topology, server); });
 }
 
 Status CommandExecutor::execute_command(const DrainServer& command) {

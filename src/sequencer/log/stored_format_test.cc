@@ -37,7 +37,8 @@ constexpr std::string_view kVersion4Catalog =
     "071009010a01016a010b0c01010172"
     "010105000000000000000600000007000000000000040102000000000000000001000000017008"
     "000101010001440900"
-    "0214";
+    "0214"
+    "0177000001";
 
 // Neighboring fields of one type have different values, so that swapping them changes the bytes.
 Catalog make_catalog(ClusterVersion cluster_version) {
@@ -146,6 +147,8 @@ TEST(StoredFormatTest, Version4CatalogIsUnchanged) {
   catalog.has_suppressions = true;
   catalog.pending_gap_ms = 1;
   catalog.confirmed_gap_ms = 10;
+  catalog.topology.servers[0].site = "w";
+  catalog.topology.servers[1].awaits_replicas = true;
   catalog.merging_node = catalog.split_nodes[0].key;
   EXPECT_EQ(absl::BytesToHexString(encode_to_string(catalog)), kVersion4Catalog);
   EXPECT_EQ(get_or_throw(decode_from_string<Catalog>(parse_hex(kVersion4Catalog))), catalog);

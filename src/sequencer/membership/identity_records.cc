@@ -6,6 +6,7 @@
 #include <map>
 
 #include "base/codec.h"
+#include "sequencer/membership/site_rules.h"
 
 namespace epochgraph {
 namespace {
@@ -74,13 +75,18 @@ raft::FailureDomains number_failure_domains(const Topology& configured, const To
     return numbers.try_emplace({domain, host}, static_cast<std::uint32_t>(numbers.size()))
         .first->second;
   };
+  // The disks of a whole site may lose their newest writes together.
+  const bool uses_sites =
+      count_sites(configured, configured.get_sequencers()) >= kMinRedundantSiteCount;
   for (const Topology* topology : {&configured, &logged}) {
     for (const ServerDescriptor& server : topology->servers) {
       if (!server.is_sequencer || server.failure_domain.empty()) continue;
       const std::string_view host =
           std::string_view(server.address).substr(0, server.address.rfind(':'));
-      domains.try_emplace(server.id, raft::MemberLocation{get_number(server.failure_domain, {}),
-                                                          get_number(server.failure_domain, host)});
+      const std::string& domain =
+          uses_sites && !server.site.empty() ? server.site : server.failure_domain;
+      domains.try_emplace(server.id,
+                          raft::MemberLocation{get_number(domain, {}), get_number(domain, host)});
     }
   }
   return domains;

@@ -24,6 +24,7 @@ void apply_nonce_update(const MetadataUpdate& update, raft::NonceHistory& histor
 std::string make_removed_server_key(ServerId server);
 
 // The configuration file has the current failure domain and address of each server that it lists.
+// If its sequencers are in three sites or more, each site counts as one domain.
 raft::FailureDomains number_failure_domains(const Topology& configured, const Topology& logged);
 
 // Makes the records of one leader's term.

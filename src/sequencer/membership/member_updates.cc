@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "base/text.h"
 #include "rpc/metadata/drained_votes.h"
 
 namespace epochgraph {
@@ -28,16 +29,23 @@ std::vector<MetadataUpdate> plan_drained_votes(const Catalog& catalog,
   return updates;
 }
 
-std::optional<Topology> adopt_failure_domains(const Topology& logged, const Topology& configured) {
+std::optional<Topology> adopt_locations(const Catalog& catalog, const Topology& configured) {
+  const Topology& logged = catalog.topology;
   std::optional<Topology> changed;
   for (std::size_t index = 0; index < logged.servers.size(); ++index) {
     const ServerDescriptor& server = logged.servers[index];
     const ServerDescriptor* listed = configured.find_server(server.id);
-    if (listed == nullptr || listed->failure_domain == server.failure_domain) continue;
-    spdlog::warn("the configuration moves {} from the failure domain {} to {}", server.name,
-                 server.failure_domain, listed->failure_domain);
-    if (!changed) changed = logged;
-    changed->servers[index].failure_domain = listed->failure_domain;
+    if (listed == nullptr) continue;
+    const auto adopt_field = [&](std::string ServerDescriptor::* field, std::string_view name) {
+      if (listed->*field == server.*field) return;
+      spdlog::warn("the configuration moves {} from the {} {} to {}", server.name, name,
+                   quote_text(server.*field), quote_text(listed->*field));
+      if (!changed) changed = logged;
+      changed->servers[index].*field = listed->*field;
+    };
+    adopt_field(&ServerDescriptor::failure_domain, "failure domain");
+    if (catalog.cluster_version >= kFourthClusterVersion)
+      adopt_field(&ServerDescriptor::site, "site");
   }
   return changed;
 }

@@ -13,7 +13,8 @@ std::vector<MetadataUpdate> plan_drained_votes(const Catalog& catalog,
                                                const std::vector<ServerId>& voters,
                                                const PendingMetadata& metadata);
 
-// Returns `logged` with the failure domains of the configuration file, if any differs.
-std::optional<Topology> adopt_failure_domains(const Topology& logged, const Topology& configured);
+// Returns the topology with the failure domains and sites of the configuration file, if any
+// differs.
+std::optional<Topology> adopt_locations(const Catalog& catalog, const Topology& configured);
 
 }  // namespace epochgraph

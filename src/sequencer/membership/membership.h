@@ -15,7 +15,7 @@ using ServerPredicate = absl::FunctionRef<bool(ServerId)>;
 // Adding a draining server again cancels its drain.
 Status add_server(Topology& topology, const ServerDescriptor& server);
 // Refuses if a replica has no server to move to, if no gateway would remain, or if the sequencers
-// would drop below three or lack a live majority.
+// would drop below three, lack a live majority or violate site_rules.h.
 Status drain_server(Topology& topology, ServerId id, ServerPredicate is_sequencer_live);
 // Fails with kUnavailable while the server is still draining.
 Status remove_server(Topology& topology, ServerId id, const std::vector<ServerId>& voters);

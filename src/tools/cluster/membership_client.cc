@@ -60,7 +60,8 @@ Membership MembershipClient::fetch_membership() {
         {get_text(node["id"]), roles, get_text(node["address"]), get_text(node["failure_domain"]),
          node["draining"].get_bool().value(), read_numbers(get_array(node["partitions"])),
          read_numbers(get_array(node["incoming_partitions"])),
-         node["voting"].is_bool() && node["voting"].get_bool().value()});
+         node["voting"].is_bool() && node["voting"].get_bool().value(),
+         node["site"].is_string() ? get_text(node["site"]) : ""});
   }
   return membership;
 }

@@ -19,6 +19,7 @@ struct NodeListing {
   std::vector<std::uint64_t> partitions;
   std::vector<std::uint64_t> incoming_partitions;
   bool has_vote_to_move = false;
+  std::string site;
 };
 
 struct Membership {

@@ -16,9 +16,9 @@ constexpr ErrorCode kInvalid = ErrorCode::kInvalidRequest;
 constexpr std::size_t kMaxBodyBytes = 4096;
 
 ServerDescriptor parse_node(const std::string& name, const std::string& body) {
-  enum Field : std::size_t { kNumber, kRoles, kAddress, kHttp, kBolt, kFailureDomain };
-  static constexpr JsonFields<6>::Names kNames{"number", "roles", "address",
-                                               "http",   "bolt",  "failure_domain"};
+  enum Field : std::size_t { kNumber, kRoles, kAddress, kHttp, kBolt, kFailureDomain, kSite };
+  static constexpr JsonFields<7>::Names kNames{"number", "roles",          "address", "http",
+                                               "bolt",   "failure_domain", "site"};
   simdjson::dom::parser parser;
   simdjson::dom::element root;
   if (body.size() > kMaxBodyBytes || parser.parse(body).get(root) != simdjson::SUCCESS) {
@@ -37,7 +37,8 @@ ServerDescriptor parse_node(const std::string& name, const std::string& body) {
                           .address = std::string(fields.get_string(kAddress)),
                           .http_address = get_text_or(kHttp, ""),
                           .bolt_address = get_text_or(kBolt, ""),
-                          .failure_domain = get_text_or(kFailureDomain, name)};
+                          .failure_domain = get_text_or(kFailureDomain, name),
+                          .site = get_text_or(kSite, "")};
   for (const simdjson::dom::element role : fields.get_array(kRoles)) {
     get_or_throw(assign_role(server, role.is_string() ? role.get_string().value() : ""));
   }
@@ -124,7 +125,16 @@ void handle_put_node(Gateway& gateway, RouteCall& call, HttpResponder responder)
       catch_error([&] { return parse_node(call.path_parameters[0], call.request.body); });
   if (!server) return responder.send_error(server.get_error());
   submit_change(gateway, call, std::move(responder),
-                [server = *server](const Catalog&) { return Command(AddServer{server}); });
+                [server = *server](const Catalog& catalog) -> Result<Command> {
+                  if (server.site.empty()) return Command(AddServer{server});
+                  if (catalog.cluster_version < kFourthClusterVersion) {
+                    return make_error(kInvalid,
+                                      "a site requires cluster version {}, but the cluster has "
+                                      "version {}; upgrade every node first",
+                                      kFourthClusterVersion, catalog.cluster_version);
+                  }
+                  return Command(AddServer{server, {server.site}});
+                });
 }
 
 // NodeCommand is DrainServer or RemoveServer.
