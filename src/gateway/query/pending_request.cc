@@ -9,7 +9,7 @@ namespace epochgraph {
 namespace {
 
 constexpr std::size_t kMaxRetainedTextBytes = 2048;
-constexpr std::size_t kMaxRetainedStatementCount = 4;
+constexpr std::size_t kMaxRetainedStatementCount = 64;
 
 }  // namespace
 
@@ -59,8 +59,14 @@ void PendingRequest::end_request(bool is_failed) {
   }
   state = RequestState::kArrived;
   statements.resize(std::min(statements.size(), kMaxRetainedStatementCount));
-  for (PendingStatement& statement : statements) {
-    if (statement.text.capacity() > kMaxRetainedTextBytes) std::string().swap(statement.text);
+  statement_count = std::min(statement_count, statements.size());
+  for (PendingStatement& statement : get_statements()) {
+    if (statement.text.capacity() + statement.name.capacity() > kMaxRetainedTextBytes) {
+      std::string().swap(statement.text);
+      std::string().swap(statement.name);
+    }
+    statement.latency.reset();
+    statement.usage = {};
     statement.parameters = {};
     statement.plan = nullptr;
     statement.started_plan = nullptr;

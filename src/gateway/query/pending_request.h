@@ -1,7 +1,10 @@
 // The state of one query request in the QueryCoordinator, which reuses these objects.
 #pragma once
 
+#include <algorithm>
 #include <cstdint>
+#include <optional>
+#include <span>
 #include <string>
 #include <vector>
 
@@ -22,9 +25,13 @@ enum class RequestState : std::uint8_t {
 struct PendingStatement {
   std::string text;
   Value parameters;
+  std::string name;
+  std::optional<Duration> timeout;
   QueryPlanPtr plan;  // From its compilation until it starts.
   QueryPlanPtr started_plan;
-  std::uint64_t run_id = 0;  // Not 0 while the runner has the statement.
+  std::uint64_t run_id = 0;         // Not 0 while the runner has the statement.
+  std::optional<Duration> latency;  // Set when its execution ends.
+  StatementUsage usage;
 };
 
 struct PendingRequest {
@@ -53,6 +60,7 @@ struct PendingRequest {
   std::size_t invalid_count = 0;
 
   // Once has_epoch().
+  MonotonicTime start_time;
   bool is_time_unconfirmed = false;  // See TimelineEntry.
   std::uint64_t session_index = 0;   // Session::get_begun_count after its start.
   std::size_t unfinished_count = 0;
@@ -60,6 +68,14 @@ struct PendingRequest {
 
   bool has_epoch() const { return state >= RequestState::kExecuting; }
   bool is_ordered() const { return session && !options.at_epoch; }
+  // Requires has_epoch(). At most the request's deadline.
+  MonotonicTime get_deadline(const PendingStatement& statement) const {
+    return statement.timeout ? std::min(response.deadline, start_time + *statement.timeout)
+                             : response.deadline;
+  }
+  std::span<PendingStatement> get_statements() {
+    return std::span(statements).first(statement_count);
+  }
   // Whether the response, unless the whole request fails, states the epoch and its age.
   bool is_label_reported() const;
 

@@ -17,7 +17,8 @@ constexpr int kReserveDivisor = 16;
 std::size_t compute_input_bytes(const QueryRequest& input) {
   std::size_t byte_count = 0;
   for (const Statement& statement : input.statements) {
-    byte_count += statement.text.size() + statement.parameters.get_byte_size();
+    byte_count +=
+        statement.text.size() + statement.name.size() + statement.parameters.get_byte_size();
   }
   for (const StreamSeq& position : input.options.min_positions) {
     byte_count += sizeof(position) + position.stream.size();

@@ -101,8 +101,12 @@ void QueryCoordinator::execute_queries(QueryRequest& input, QueryCallback& callb
   request.statement_count = input.statements.size();
   request.statements.resize(std::max(request.statements.size(), request.statement_count));
   for (std::size_t index = 0; index < request.statement_count; ++index) {
-    request.statements[index].text.assign(input.statements[index].text);
-    request.statements[index].parameters = std::move(input.statements[index].parameters);
+    Statement& source = input.statements[index];
+    PendingStatement& statement = request.statements[index];
+    statement.text.assign(source.text);
+    statement.parameters = std::move(source.parameters);
+    statement.name.assign(source.name);
+    statement.timeout = source.timeout;
   }
   schedule_expiry(request.response.deadline, now);
   begin_synchronization(request, now);
@@ -259,6 +263,7 @@ void QueryCoordinator::start_statements(std::uint64_t id, Request& request,
   GRAPH_CHECK(!choice.is_closed || epoch <= view_.get_timeline().get_closed_epoch(),
               "epoch {} is labelled as closed, but is not", epoch);
   request.begin_execution(epoch);
+  request.start_time = now;
   freshness_.adopt_choice(request.age, choice);
   SnapshotLabel& label = request.response.label;
   label.epoch_time = choice.entry->timestamp;
@@ -310,9 +315,11 @@ void QueryCoordinator::continue_statements(std::uint64_t id, Request& request, s
     }
     const std::size_t count = ++request.unfinished_count;
     statement.started_plan = statement.plan;
+    const MonotonicTime deadline = request.get_deadline(statement);
+    if (statement.timeout) schedule_expiry(deadline, now);
     const std::uint64_t run_id =
         runner_.start_statement({id, index, std::move(statement.plan), statement.parameters,
-                                 snapshot, request.response.deadline, max_silence},
+                                 snapshot, deadline, max_silence, &statement.usage},
                                 may_run_now, now);
     if (request.unfinished_count == count) statement.run_id = run_id;
   }
@@ -347,6 +354,7 @@ void QueryCoordinator::handle_statement_result(std::uint64_t id, std::size_t ind
               "request {} does not await statement {}", id, index);
   Request& request = *found;
   request.statements[index].run_id = 0;
+  request.statements[index].latency = loop_.get_time() - request.start_time;
   if (!result && result.get_error().code == ErrorCode::kSnapshotExpired &&
       !request.options.at_epoch) {
     // The client did not ask for this epoch, so a retry, perhaps elsewhere, can succeed.
@@ -409,10 +417,12 @@ void QueryCoordinator::complete_statements(std::uint64_t id, Request& request) {
   }
   // The statements run again, because they may have read epochgraph.age_ms().
   request.state = RequestState::kExecuting;
-  for (PendingStatement& statement : request.statements) statement.plan = statement.started_plan;
+  for (PendingStatement& statement : request.get_statements())
+    statement.plan = statement.started_plan;
   request.result_bytes = 0;
   request.unfinished_count = 1;
-  continue_statements(id, request, 0, false, loop_.get_time());
+  request.start_time = loop_.get_time();
+  continue_statements(id, request, 0, false, request.start_time);
 }
 
 void QueryCoordinator::resume_witnessed_requests() {
@@ -447,10 +457,31 @@ void QueryCoordinator::expire_requests() {
       earliest_deadline = std::min(earliest_deadline, request.response.deadline);
       if (request.state == RequestState::kAwaitingEpoch && request.synchronization_deadline > now)
         earliest_deadline = std::min(earliest_deadline, request.synchronization_deadline);
+      if (request.state == RequestState::kExecuting)
+        earliest_deadline = std::min(earliest_deadline, expire_statements(id, request, now));
     }
   });
   schedule_expiry(earliest_deadline, now);
   retry_waiting_requests();
+}
+
+MonotonicTime QueryCoordinator::expire_statements(std::uint64_t id, Request& request,
+                                                  MonotonicTime now) {
+  MonotonicTime earliest_deadline = MonotonicTime::max();
+  ++request.unfinished_count;  // Keeps the request alive during the loop.
+  for (std::size_t index = 0; index < request.statement_count; ++index) {
+    const PendingStatement& statement = request.statements[index];
+    if (statement.run_id == 0 || !statement.timeout) continue;
+    if (const MonotonicTime deadline = request.get_deadline(statement); deadline > now) {
+      earliest_deadline = std::min(earliest_deadline, deadline);
+      continue;
+    }
+    Error error = runner_.describe_timeout(statement.run_id);
+    runner_.cancel_statement(statement.run_id);
+    handle_statement_result(id, index, std::move(error));
+  }
+  if (--request.unfinished_count == 0) complete_statements(id, request);
+  return std::max(earliest_deadline, now + kMinExpiryInterval);
 }
 
 void QueryCoordinator::abort_request(std::uint64_t id, Request& request,
@@ -469,6 +500,7 @@ void QueryCoordinator::abort_request(std::uint64_t id, Request& request,
     if (run_id == 0) continue;
     request.response.results[index] = error ? *error : runner_.describe_timeout(run_id);
     runner_.cancel_statement(run_id);
+    request.statements[index].latency = loop_.get_time() - request.start_time;
   }
   if (freshness_.is_age_proven(request.age) || !request.is_label_reported()) {
     return finish_request(id, request, nullptr);
@@ -481,14 +513,19 @@ void QueryCoordinator::abort_request(std::uint64_t id, Request& request,
 }
 
 void QueryCoordinator::finish_request(std::uint64_t id, Request& request, const Error* error) {
-  for (std::size_t index = 0; index < request.statement_count; ++index) {
-    if (error != nullptr || !request.response.results[index]) {
-      const Error& cause = error != nullptr ? *error : request.response.results[index].get_error();
-      ++metrics_.query_error_counts[get_error_name(cause.code)];
-    }
-  }
   const MonotonicTime now = loop_.get_time();
   const Duration elapsed = now - request.receive_time;
+  for (std::size_t index = 0; index < request.statement_count; ++index) {
+    std::optional<ErrorCode> error_code;
+    if (error != nullptr || !request.response.results[index]) {
+      error_code = (error != nullptr ? *error : request.response.results[index].get_error()).code;
+      ++metrics_.query_error_counts[get_error_name(*error_code)];
+    }
+    if (!observer_) continue;
+    const PendingStatement& statement = request.statements[index];
+    observer_({statement.name, statement.text, error_code, statement.latency.value_or(elapsed),
+               statement.usage});
+  }
   metrics_.query_count += request.statement_count;
   metrics_.query_latency.record_duration(elapsed);
   if (elapsed >= std::chrono::milliseconds(settings_.slow_query_ms) &&

@@ -24,6 +24,7 @@ class QueryCoordinator {
                    ConcurrencyLimit& concurrency_limit, const SharedQueryLoad& load,
                    QueryMetrics& metrics);
 
+  void set_statement_observer(StatementObserver observer) { observer_ = std::move(observer); }
   bool refuse_before_parsing(const Session& session);
   void execute_queries(QueryRequest& input, QueryCallback& callback);
   std::vector<RunningQuery> list_queries() const;
@@ -63,6 +64,9 @@ class QueryCoordinator {
 
   void schedule_expiry(MonotonicTime time, MonotonicTime now);
   void expire_requests();
+  // Fails the running statements that have exceeded their own timeouts, which may end the request.
+  // Returns the earliest deadline of the others.
+  MonotonicTime expire_statements(std::uint64_t id, Request& request, MonotonicTime now);
   // Ends the unfinished statements with `error`, or if it is absent each with its own timeout.
   void abort_request(std::uint64_t id, Request& request, const std::optional<Error>& error);
   void finish_request(std::uint64_t id, Request& request, const Error* error);
@@ -78,6 +82,7 @@ class QueryCoordinator {
   StatementRunner runner_;
   QueryAdmission admission_;
   SlowQueryLog slow_query_log_;
+  StatementObserver observer_;
   SlotPool<Request> requests_{loop_.generate_random()};  // The ids differ between workers.
 
   std::vector<std::uint64_t> witness_waiting_ids_;  // May include ended requests.

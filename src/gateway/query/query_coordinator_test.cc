@@ -76,6 +76,24 @@ TEST_F(QueryCoordinatorTest, LabelsAResult) {
   EXPECT_LT(response->label.age_ms, 50);
 }
 
+TEST_F(QueryCoordinatorTest, StatementWithItsOwnTimeoutFailsAlone) {
+  auto& outcome = send_request({{{.text = kStorageQuery, .timeout = 10ms},
+                                 {.text = kLocalQuery, .timeout = 1ms},
+                                 {.text = kStorageQuery, .timeout = 20ms}}});
+  const auto& results = outcome.wait_for_result(cluster)->results;
+  EXPECT_THAT(results.at(0).get_error().message, HasSubstr("timeout"));
+  EXPECT_EQ(results.at(1)->values.at(0).get_int(), 1);
+  EXPECT_THAT(results.at(2).get_error().message, HasSubstr("timeout"));
+  EXPECT_GE(outcome.elapsed, 20ms);
+  EXPECT_LT(outcome.elapsed, 25ms);
+}
+
+TEST_F(QueryCoordinatorTest, RequestTimeoutBoundsTheTimeoutOfAStatement) {
+  auto& outcome = send_request({{{.text = kStorageQuery, .timeout = 1s}}, {.timeout = 20ms}});
+  EXPECT_THAT(get_error(outcome.wait_for_result(cluster)).message, HasSubstr("timeout"));
+  EXPECT_LT(outcome.elapsed, 20ms);
+}
+
 TEST_F(QueryCoordinatorTest, DeadlineUnderABacklogAllowsForLateTimers) {
   constexpr std::string_view kScanQuery = "MATCH (a:A) RETURN count(a)";
   const auto stall_loop = [&] {

@@ -46,10 +46,31 @@ struct QueryOptions {
 };
 
 struct Statement {
-  // Valid only during the call of QueryFrontend::execute_queries.
+  // `text` and `name` are valid only during the call of QueryFrontend::execute_queries.
   std::string_view text;
-  Value parameters;  // A map, or null for none.
+  Value parameters;       // A map, or null for none.
+  std::string_view name;  // Labels its StatementRecord. May be empty.
+  // Counts from the choice of the request's epoch. A statement that exceeds it fails alone.
+  std::optional<Duration> timeout;
 };
+
+// What a statement has used so far. A sub-request counts once its reply has arrived.
+struct StatementUsage {
+  Duration cpu_time{};  // Of its execution, on the gateway and on storage servers.
+  std::uint64_t edge_count = 0;
+};
+
+// The end of one statement of an admitted request. The views are valid only during the call.
+struct StatementRecord {
+  std::string_view name;
+  std::string_view text;
+  std::optional<ErrorCode> error_code;
+  // From the choice of the epoch; from the request's arrival if the statement never started.
+  Duration latency{};
+  StatementUsage usage;
+};
+// Called on the event loop, before the request's callback.
+using StatementObserver = absl::AnyInvocable<void(const StatementRecord&)>;
 
 struct QueryRequest {
   // All read one epoch. With no statement the request only resolves an epoch, which a

@@ -132,8 +132,10 @@ void StatementRunner::continue_execution(std::uint64_t id, Run& run, MonotonicTi
 
 void StatementRunner::run_slice(std::uint64_t id, Run& run, MonotonicTime now) {
   QueryExecution& execution = *run.execution;
+  const MonotonicTime start_time = loop_.get_time();
   const ExecutionState state =
       execution.run(run.phase == Phase::kLowRunning ? kLowPriorityBudget : kInteractiveBudget);
+  if (run.task.usage != nullptr) run.task.usage->cpu_time += loop_.get_time() - start_time;
   if (state == ExecutionState::kFailed && execution.needs_worker()) return move_to_worker(id, run);
   if (handle_slice_end(id, run, execution, state, run.task.plan, now) &&
       state == ExecutionState::kRunnable) {
@@ -290,6 +292,8 @@ void StatementRunner::release_run(std::uint64_t id, Run& run) {
   if (run.execution) {
     metrics_.round_count += run.execution->get_counters().round_count;
     metrics_.edge_count += run.execution->get_counters().edge_count;
+    if (run.task.usage != nullptr)
+      run.task.usage->edge_count += run.execution->get_counters().edge_count;
     run.execution->clear();
     recycle_execution(std::move(run.execution));
   }

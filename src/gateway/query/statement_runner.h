@@ -46,6 +46,7 @@ struct StatementTask {
   QuerySnapshot snapshot;
   MonotonicTime deadline;
   Duration max_silence = Duration::max();  // See ReadParameters.
+  StatementUsage* usage = nullptr;         // If set, it is increased until the statement ends.
 };
 
 class StatementRunner final : private ReadListener {
