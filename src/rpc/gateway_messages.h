@@ -11,9 +11,10 @@
 // is saved. The feed alone is not enough, since it does not reveal a conflict.
 //
 // Feed. A gateway sends FeedSubscribe to any member, which then sends a FeedUpdate for each change
-// and at least every 100 ms. Subscribe again, with a new subscription_id, after a gap in
-// `previous_epoch`; and at another member after a connection loss, or after kFeedTimeout without a
-// new epoch. A member that is still catching up stays silent.
+// and at least every 100 ms. While a close is about to be saved, the leader sends other changes
+// together with it, unless a probe that is not periodic asks for them. Subscribe again, with a new
+// subscription_id, after a gap in `previous_epoch`; and at another member after a connection loss,
+// or after kFeedTimeout without a new epoch. A member that is still catching up stays silent.
 #pragma once
 
 #include <cstdint>
@@ -30,6 +31,7 @@
 #include "model/catalog.h"
 #include "model/event_hash.h"
 #include "model/suppression_lookup.h"
+#include "rpc/ingest_priority.h"
 #include "rpc/load_command.h"
 #include "rpc/log_messages.h"
 #include "rpc/message_types.h"
@@ -81,7 +83,7 @@ struct BatchValidation {
 };
 inline constexpr const char* kStaleSchemaErrorField = "catalog_epoch";
 
-// All new events of a batch enter one epoch. The leader holds a batch that is early, from any
+// All new events of a live batch enter one epoch. The leader holds a batch that is early, from any
 // gateway, or throttled, for up to `timeout`.
 struct SubmitBatch {
   static constexpr MessageType kType = MessageType::kSubmitBatch;
@@ -95,6 +97,7 @@ struct SubmitBatch {
   std::vector<MetadataUpdate> metadata;  // Applied in the same epoch as the new events.
   std::optional<MetadataCondition> condition;
   TrailingField<BatchValidation> validation;  // LeaderSubmitter omits it below cluster version 4.
+  TrailingField<IngestPriority> priority;     // Requires `validation`. Absent: kLive.
 };
 
 struct ExtendSchema {
@@ -200,6 +203,9 @@ struct SubmitReply {
 struct FreshnessProbe {
   static constexpr MessageType kType = MessageType::kFreshnessProbe;
   std::uint64_t probe_id = 0;  // Unique across the gateway's restarts.
+  // From cluster version 4 on. True if no request waits for the reply, so that the probe may wait
+  // for the round of the next log entry.
+  TrailingField<bool> is_periodic;
 };
 
 struct FreshnessReply {

@@ -14,6 +14,8 @@
 // Progress. A server sends ProgressReport to each member at which it has a subscription (to any
 // member if it has none) when an epoch becomes durable, and at least every kMaxReportInterval. A
 // member forwards reports to the other members, and every member derives the closed epoch.
+// While deliveries name the leader, the server sends each report to the leader, and to its member
+// only every kFallbackReportInterval or when a part of its window is consumed.
 #pragma once
 
 #include <cstdint>
@@ -23,6 +25,7 @@
 
 #include "base/ids.h"
 #include "base/time.h"
+#include "base/trailing_field.h"
 #include "model/catalog.h"
 #include "model/index_statistics.h"
 #include "resources/resource_headroom.h"
@@ -32,6 +35,7 @@ namespace epochgraph {
 
 inline constexpr Duration kSubscriptionTimeout = 400ms;
 inline constexpr Duration kMaxReportInterval = 250ms;
+inline constexpr Duration kFallbackReportInterval = 50ms;
 
 // Identifies an epoch and all epochs before it. The default value is the position of epoch 0.
 struct EpochPosition {
@@ -76,6 +80,7 @@ struct EpochDelivery {
   Epoch horizon;  // The oldest epoch that must stay readable.
   // If not 0, this many SliceParts have carried the slices of the only epoch.
   std::uint32_t part_count = 0;
+  TrailingField<ServerId> leader;  // Present if the server should report directly to it.
 };
 
 // The next records of the slice of `partition` in the subscription's next epoch.
@@ -150,6 +155,11 @@ struct HeadroomReport {
   bool is_loading = false;  // From its disk, so the measurement lacks a part of the graph.
 };
 
+struct DirectRoute {
+  ServerId leader;
+  EpochPosition position;  // Of the only subscription. The leader compares it with its log.
+};
+
 // Replaces the server's previous report, so it lists all hosted partitions, as learner too.
 struct ProgressReport {
   static constexpr MessageType kType = MessageType::kProgressReport;
@@ -159,6 +169,7 @@ struct ProgressReport {
   std::vector<ReplicaProgress> replicas;
   std::vector<SubscriptionProgress> subscriptions;  // All of the server's, at any member.
   std::optional<HeadroomReport> headroom;           // In the first report after each measurement.
+  TrailingField<DirectRoute> direct_route;          // Present if the leader gets this report.
 };
 
 enum class DigestKind : std::uint8_t {
