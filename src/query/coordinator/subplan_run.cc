@@ -11,7 +11,7 @@ constexpr std::size_t kTypicalRecordBytes = 14;
 // What a child run takes besides its object and its frame, for a few operators.
 constexpr std::size_t kChildBufferBytes = 4096;
 // A pooled run keeps its children only for this many subplans.
-constexpr std::size_t kMaxRetainedMemoCount = 16;
+constexpr std::size_t kMaxRetainedMemoCount = 64;
 
 void release_sink(std::unique_ptr<Sink>& sink) {
   if (sink) std::exchange(sink, nullptr)->clear();

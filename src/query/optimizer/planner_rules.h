@@ -61,6 +61,8 @@ enum class PlannerRule : std::uint8_t {
   kDistinctBranch,
   kStatisticBatches,
   kEdgeIdSeeks,
+  kColumnBatches,
+  kParallelCalls,
   kCollectLimit,
 };
 inline constexpr PlannerRule kFirstVersion4Rule = PlannerRule::kCountSpellings;
@@ -117,6 +119,8 @@ inline constexpr auto kPlannerRuleNames = std::to_array<std::string_view>({
     "distinct_branch",
     "statistic_batches",
     "edge_id_seeks",
+    "column_batches",
+    "parallel_calls",
     "collect_limit",
 });
 static_assert(kPlannerRuleNames.size() == static_cast<std::size_t>(PlannerRule::kCollectLimit) + 1);

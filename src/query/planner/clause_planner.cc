@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "query/optimizer/call_rewriter.h"
 #include "query/optimizer/clause_rewriter.h"
 #include "query/optimizer/count_rewriter.h"
 #include "query/optimizer/late_projection.h"
@@ -59,6 +60,10 @@ class BranchPlanner {
       clauses = rewrite_counts(std::move(clauses), count_references);
     clauses = rewrite_clauses(builder_.get_settings().disabled_rules, builder_.get_schema(),
                               std::move(clauses));
+    if (builder_.is_enabled(PlannerRule::kParallelCalls)) {
+      clauses = group_independent_calls(std::move(clauses),
+                                        [&] { return VariableId(builder_.add_slot("rows")); });
+    }
     result_variables_ = branch.result_variables;
     for (remaining_ = clauses; !remaining_.empty(); remaining_ = remaining_.subspan(1)) {
       state_.ignores_multiplicity = ignores_multiplicity(remaining_, is_ignored_at_end);
