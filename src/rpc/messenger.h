@@ -17,6 +17,8 @@
 
 namespace epochgraph {
 
+class LocalReader;
+
 class Messenger final : private NetworkHandler {
  public:
   explicit Messenger(Network& network) : network_(network) { network_.set_handler(this); }
@@ -60,6 +62,10 @@ class Messenger final : private NetworkHandler {
     connection_loss_handlers_.push_back(std::move(handler));
   }
 
+  // Null unless this event loop serves reads. The reader removes itself before its destruction.
+  LocalReader* find_local_reader() const { return local_reader_; }
+  void set_local_reader(LocalReader* reader) { local_reader_ = reader; }
+
   Network& get_network() { return network_; }
   // Messages that were malformed or had no handler.
   std::uint64_t get_rejected_message_count() const { return rejected_message_count_; }
@@ -84,6 +90,7 @@ class Messenger final : private NetworkHandler {
   }
 
   Network& network_;
+  LocalReader* local_reader_ = nullptr;
   std::array<absl::AnyInvocable<bool(ServerId, std::string_view)>, kMessageTypeCount> decoders_;
   std::vector<absl::AnyInvocable<void(ServerId)>> connection_loss_handlers_;
   std::uint64_t rejected_message_count_ = 0;

@@ -11,6 +11,7 @@
 #include "base/ids.h"
 #include "base/result.h"
 #include "base/time.h"
+#include "base/trailing_field.h"
 #include "rpc/message_types.h"
 
 namespace epochgraph {
@@ -82,6 +83,11 @@ enum class ReadStatus : std::uint8_t {
   kDeclined,
 };
 
+// Since cluster version 4.
+struct ReadReplyTrailer {
+  std::chrono::nanoseconds cpu_time{};  // Of the request's execution.
+};
+
 struct ReadReply {
   static constexpr MessageType kType = MessageType::kReadReply;
   std::uint64_t request_id = 0;
@@ -92,6 +98,7 @@ struct ReadReply {
   std::optional<Error> error;        // With kQueryError and kDeclined.
   std::uint64_t branch_id = 0;       // Of the request.
   std::vector<ReadBranch> branches;  // With kOk: the requests that have the rest of its rows.
+  TrailingField<ReadReplyTrailer> trailer;
 };
 
 // Stops a held or running request, which then gets no reply. Worth sending only for long reads.

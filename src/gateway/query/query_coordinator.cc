@@ -294,8 +294,13 @@ void QueryCoordinator::continue_statements(std::uint64_t id, Request& request, s
       request.options.max_staleness || request.options.had_max_staleness
           ? std::max<Duration>(request.options.timeout / kSilenceDivisor, kMinSilence)
           : Duration::max();
+  // Direct reads have their own budget. Counting them would split the request's first round.
+  const auto get_own_time = [&](MonotonicTime time) {
+    return time - runner_.get_local_read_time();
+  };
+  const MonotonicTime end_time = get_own_time(now) + kMaxStartDuration;
   for (const std::size_t first_index = index; index < request.statement_count; ++index) {
-    if (may_run_now ? index > first_index && loop_.get_time() - now >= kMaxStartDuration
+    if (may_run_now ? index > first_index && get_own_time(loop_.get_time()) >= end_time
                     : index - first_index == kMaxQueuedStatementsPerTask) {
       return loop_.post_background_task([this, id, index] {
         Request* current = requests_.find_object(id);

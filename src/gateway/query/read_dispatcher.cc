@@ -4,6 +4,7 @@
 
 #include "base/hash.h"
 #include "base/query_isolation.h"
+#include "rpc/local_reader.h"
 #include "rpc/status_messages.h"
 
 namespace epochgraph {
@@ -46,6 +47,11 @@ auto* find_attempt(Attempts& attempts, ServerId server) {
   const auto attempt = std::ranges::find_if(
       attempts, [&](const auto& candidate) { return candidate.server == server; });
   return attempt == attempts.end() ? nullptr : &*attempt;
+}
+
+void add_cpu_time(const ReadParameters& parameters, const ReadReply& reply) {
+  if (parameters.cpu_time != nullptr && reply.trailer.value)
+    *parameters.cpu_time += reply.trailer.value->cpu_time;
 }
 
 }  // namespace
@@ -156,7 +162,8 @@ Status ReadDispatcher::check_partition(const ReadParameters& parameters, Monoton
 }
 
 Result<std::uint64_t> ReadDispatcher::start_read(const ReadParameters& parameters,
-                                                 std::string& payload, MonotonicTime now) {
+                                                 std::string& payload, MonotonicTime now,
+                                                 const LocalPayloadHandler* local_handler) {
   if (const Status status = check_partition(parameters, now); !status) {
     send_trial(parameters, payload, ServerId(), now);
     return status.get_error();
@@ -170,10 +177,14 @@ Result<std::uint64_t> ReadDispatcher::start_read(const ReadParameters& parameter
   read.payload.swap(payload);
   payload.clear();
   ++metrics_.read_count;
-  if (send_attempt(read_id, read, now)) {
+  if (send_attempt(read_id, read, now, local_handler)) {
     send_trial(parameters, read.payload, read.attempts[0].server, now);
     if (parameters.warms_replicas)
       send_warming_reads(parameters, read.payload, read.attempts[0].server, now);
+  }
+  if (read.is_answered_locally) {
+    release_read(read_id, read);
+    return std::uint64_t{0};
   }
   watched_ids_.push_back(read_id);
   schedule_check(now);
@@ -186,7 +197,7 @@ void ReadDispatcher::send_trial(const ReadParameters& parameters, std::string_vi
   const std::uint64_t trial_id = reads_.generate_unused_id();
   if (const auto server =
           selector_.begin_trial(parameters.partition, excluded_server, trial_id, now)) {
-    send_request(*server, trial_id, parameters, payload, now);
+    context_.messenger.send_message(*server, make_request(trial_id, parameters, payload, now));
   }
 }
 
@@ -198,12 +209,14 @@ void ReadDispatcher::send_warming_reads(const ReadParameters& parameters, std::s
       mix_bits(++warming_candidate_count_) % kSampleInterval != 0)
     return;
   for (const ServerId server : selector_.list_healthy_replicas(parameters.partition)) {
-    if (server != excluded_server)
-      send_request(server, reads_.generate_unused_id(), parameters, payload, now);
+    if (server == excluded_server) continue;
+    context_.messenger.send_message(
+        server, make_request(reads_.generate_unused_id(), parameters, payload, now));
   }
 }
 
-bool ReadDispatcher::send_attempt(std::uint64_t read_id, Read& read, MonotonicTime now) {
+bool ReadDispatcher::send_attempt(std::uint64_t read_id, Read& read, MonotonicTime now,
+                                  const LocalPayloadHandler* local_handler) {
   const std::optional<ServerId> server =
       selector_.select_replica(read.parameters.partition, [&](ServerId candidate) {
         const Attempt* attempt = find_attempt(read.attempts, candidate);
@@ -224,30 +237,39 @@ bool ReadDispatcher::send_attempt(std::uint64_t read_id, Read& read, MonotonicTi
               .send_time = now,
               .retry_time = MonotonicTime::max(),
               .was_deferred = attempt->was_deferred};
-  std::optional<ReadForwarding> forwarding;
+  ReadRequest request = make_request(read_id, read.parameters, read.payload, now);
   if (++read.send_count == 1 && read.parameters.priority == ReadPriority::kInteractive &&
       read.parameters.epoch <= closed_epoch_) {
-    forwarding = forwarding_policy_.plan_forwarding(placement_catalog_->get_partition_count(), now);
+    request.forwarding =
+        forwarding_policy_.plan_forwarding(placement_catalog_->get_partition_count(), now);
   }
-  send_request(*server, read_id, read.parameters, read.payload, now, std::move(forwarding));
+  LocalReader* const local_reader = context_.messenger.find_local_reader();
+  if (*server != context_.server_id || local_reader == nullptr || local_handler == nullptr) {
+    context_.messenger.send_message(*server, request);
+    return true;
+  }
+  local_reader->run_local_read(request, [&](const ReadReply& reply) {
+    record_activity(*server, now);
+    newest_applied_time_ = std::max(newest_applied_time_, reply.applied_time);
+    hedge_policy_.record_latency({});
+    add_cpu_time(read.parameters, reply);
+    read.is_answered_locally = true;
+    (*local_handler)(reply.payload);
+  });
   return true;
 }
 
-void ReadDispatcher::send_request(ServerId server, std::uint64_t request_id,
-                                  const ReadParameters& parameters, std::string_view payload,
-                                  MonotonicTime now, std::optional<ReadForwarding> forwarding) {
-  context_.messenger.send_message(
-      server,
-      ReadRequest{.request_id = request_id,
-                  .partition = parameters.partition,
-                  .epoch = parameters.epoch,
-                  .is_epoch_closed = parameters.epoch <= view_.get_timeline().get_closed_epoch(),
-                  .timeout = std::chrono::ceil<std::chrono::microseconds>(
-                      std::max<Duration>(parameters.deadline - now, 1us)),
-                  .priority = parameters.priority,
-                  .kind = parameters.kind,
-                  .payload = payload,
-                  .forwarding = std::move(forwarding)});
+ReadRequest ReadDispatcher::make_request(std::uint64_t request_id, const ReadParameters& parameters,
+                                         std::string_view payload, MonotonicTime now) const {
+  return {.request_id = request_id,
+          .partition = parameters.partition,
+          .epoch = parameters.epoch,
+          .is_epoch_closed = parameters.epoch <= view_.get_timeline().get_closed_epoch(),
+          .timeout = std::chrono::ceil<std::chrono::microseconds>(
+              std::max<Duration>(parameters.deadline - now, 1us)),
+          .priority = parameters.priority,
+          .kind = parameters.kind,
+          .payload = payload};
 }
 
 void ReadDispatcher::handle_reply(ServerId sender, ReadReply& reply) {
@@ -261,6 +283,7 @@ void ReadDispatcher::handle_reply(ServerId sender, ReadReply& reply) {
     }
     return;
   }
+  add_cpu_time(read->parameters, reply);
   if (reply.branch_id != 0) return handle_tree_reply(*read, reply, now);
   Attempt* attempt = find_attempt(read->attempts, sender);
   if (attempt == nullptr) return;
@@ -530,7 +553,7 @@ void ReadDispatcher::release_read(std::uint64_t read_id, Read& read) {
   read.watch_time.reset();
   read.tree = {};
   read.send_count = read.disconnection_count = 0;
-  read.is_stalled = false;
+  read.is_stalled = read.is_answered_locally = false;
   if (read.payload.capacity() > kMaxRetainedPayloadBytes) std::string().swap(read.payload);
   reads_.release_slot(read_id);
 }

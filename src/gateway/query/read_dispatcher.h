@@ -5,6 +5,7 @@
 
 #include <absl/container/flat_hash_map.h>
 #include <absl/container/inlined_vector.h>
+#include <absl/functional/function_ref.h>
 
 #include <cstdint>
 #include <string>
@@ -37,7 +38,12 @@ struct ReadParameters {
   Duration max_silence = Duration::max();
   // The read may use partial aggregates, so the other replicas get a sample of such reads too.
   bool warms_replicas = false;
+  // If set, it is increased by the time that replicas report for the read.
+  Duration* cpu_time = nullptr;
 };
+
+// Gets the payload of a reply from this server's own replica. It must not call the dispatcher.
+using LocalPayloadHandler = absl::FunctionRef<void(std::string_view payload)>;
 
 // Never called from inside a call of the dispatcher's public functions.
 class ReadListener {
@@ -59,8 +65,11 @@ class ReadDispatcher {
 
   // May take `payload`, leaving another buffer in its place. Returns the read's id. Fails at once
   // if the partition is known to be stalled below the epoch, or silent for `max_silence`.
+  // If this server's own replica answers during the call, `local_handler` gets that reply instead
+  // of the listener, and the id is 0. Without `local_handler`, the request is always a message.
   Result<std::uint64_t> start_read(const ReadParameters& parameters, std::string& payload,
-                                   MonotonicTime now);
+                                   MonotonicTime now,
+                                   const LocalPayloadHandler* local_handler = nullptr);
   // Does nothing if the read has ended.
   void cancel_read(std::uint64_t read_id);
   // The read's partition, if it is outstanding and no replica answers.
@@ -100,6 +109,7 @@ class ReadDispatcher {
     int send_count = 0;
     int disconnection_count = 0;  // Of live replicas, while they had the read.
     bool is_stalled = false;
+    bool is_answered_locally = false;
     std::optional<MonotonicTime> watch_time;  // Of the read's first check.
     ReplyTree tree;
     std::optional<MonotonicTime> tree_watch_time;  // The first check after its last reply.
@@ -118,10 +128,10 @@ class ReadDispatcher {
   bool is_partition_stopped(const Read& read);
   Status check_partition(const ReadParameters& parameters, MonotonicTime now);
   // Returns false if no replica may be asked at present.
-  bool send_attempt(std::uint64_t read_id, Read& read, MonotonicTime now);
-  void send_request(ServerId server, std::uint64_t request_id, const ReadParameters& parameters,
-                    std::string_view payload, MonotonicTime now,
-                    std::optional<ReadForwarding> forwarding = {});
+  bool send_attempt(std::uint64_t read_id, Read& read, MonotonicTime now,
+                    const LocalPayloadHandler* local_handler = nullptr);
+  ReadRequest make_request(std::uint64_t request_id, const ReadParameters& parameters,
+                           std::string_view payload, MonotonicTime now) const;
   void send_trial(const ReadParameters& parameters, std::string_view payload,
                   ServerId excluded_server, MonotonicTime now);
   // Sends a copy, whose answer is ignored, to each healthy replica except `excluded_server`.

@@ -13,6 +13,8 @@ constexpr WorkBudget kLowPriorityBudget = 7500;
 // The time of one iteration for slices in I/O handlers, and for those that had to wait.
 constexpr Duration kFullIterationDuration = 3ms;
 constexpr Duration kMaxReadySliceDuration = 2ms;
+// A statement yields after this many consecutive rounds of direct reads.
+constexpr int kMaxLocalRoundCount = 16;
 constexpr Duration kSlotPollInterval = 10ms;
 constexpr std::size_t kMaxIdleExecutionCount = 2048;
 constexpr std::size_t kMaxRetainedReadIdCount = 256;
@@ -109,7 +111,7 @@ void StatementRunner::begin_execution(std::uint64_t id, Run& run, MonotonicTime 
   set_phase(run, Phase::kInteractive);
   run.start_time = now;
   create_execution(run);
-  continue_execution(id, run, now);
+  continue_execution(id, run);
 }
 
 void StatementRunner::create_execution(Run& run) {
@@ -123,23 +125,28 @@ void StatementRunner::create_execution(Run& run) {
   run.execution->start(run.task.plan, run.task.parameters, run.task.snapshot);
 }
 
-void StatementRunner::continue_execution(std::uint64_t id, Run& run, MonotonicTime now) {
+void StatementRunner::continue_execution(std::uint64_t id, Run& run) {
   if (run.phase == Phase::kLowQueued || run.is_slice_posted) return;
   if (run.phase == Phase::kLowRunning) return post_slice(id, run);
   if (run.execution->is_expensive()) return demote_run(id, run);
-  run_slice(id, run, now);
+  run_slice(id, run);
 }
 
-void StatementRunner::run_slice(std::uint64_t id, Run& run, MonotonicTime now) {
+void StatementRunner::run_slice(std::uint64_t id, Run& run) {
   QueryExecution& execution = *run.execution;
-  const MonotonicTime start_time = loop_.get_time();
-  const ExecutionState state =
-      execution.run(run.phase == Phase::kLowRunning ? kLowPriorityBudget : kInteractiveBudget);
-  if (run.task.usage != nullptr) run.task.usage->cpu_time += loop_.get_time() - start_time;
-  if (state == ExecutionState::kFailed && execution.needs_worker()) return move_to_worker(id, run);
-  if (handle_slice_end(id, run, execution, state, run.task.plan, now) &&
-      state == ExecutionState::kRunnable) {
-    post_slice(id, run);
+  for (int round_count = 1;; ++round_count) {
+    const MonotonicTime start_time = loop_.get_time();
+    if (round_count > 1 && (round_count > kMaxLocalRoundCount || is_iteration_full(start_time)))
+      return queue_ready_run(id, run, start_time);
+    const ExecutionState state =
+        execution.run(run.phase == Phase::kLowRunning ? kLowPriorityBudget : kInteractiveBudget);
+    const MonotonicTime now = loop_.get_time();
+    if (run.task.usage != nullptr) run.task.usage->cpu_time += now - start_time;
+    if (state == ExecutionState::kFailed && execution.needs_worker())
+      return move_to_worker(id, run);
+    const NextStep step = handle_slice_end(id, run, execution, state, run.task.plan, now);
+    if (step == NextStep::kRunSlice) post_slice(id, run);
+    if (step != NextStep::kProcessReplies) return;
   }
 }
 
@@ -159,21 +166,35 @@ void StatementRunner::move_to_worker(std::uint64_t id, Run& run) {
   if (!status) finish_run(id, run, status.get_error());
 }
 
-bool StatementRunner::handle_slice_end(std::uint64_t id, Run& run, QueryExecution& execution,
-                                       ExecutionState state, const QueryPlanPtr& plan,
-                                       MonotonicTime now) {
+StatementRunner::NextStep StatementRunner::handle_slice_end(std::uint64_t id, Run& run,
+                                                            QueryExecution& execution,
+                                                            ExecutionState state,
+                                                            const QueryPlanPtr& plan,
+                                                            MonotonicTime now) {
+  run.edge_count = execution.get_counters().edge_count;
   if (state == ExecutionState::kFailed) {
     record_cost(run, false);
     finish_run(id, run, execution.get_error());
-    return false;
+    return NextStep::kNone;
   }
   if (state == ExecutionState::kFinished) {
     record_execution(run, now);
     record_cost(run, true);
     finish_run(id, run, StatementResult{std::move(execution.get_result()), plan});
-    return false;
+    return NextStep::kNone;
   }
-  const bool is_expensive = execution.is_expensive() || run.phase == Phase::kLowRunning;
+  const Result<bool> are_replies_due = start_reads(id, run, execution, now);
+  if (!are_replies_due) {
+    finish_run(id, run, are_replies_due.get_error());
+    return NextStep::kNone;
+  }
+  if (state == ExecutionState::kRunnable) return NextStep::kRunSlice;
+  return *are_replies_due ? NextStep::kProcessReplies : NextStep::kNone;
+}
+
+Result<bool> StatementRunner::start_reads(std::uint64_t id, Run& run, QueryExecution& execution,
+                                          MonotonicTime now) {
+  const bool is_expensive = execution.is_expensive() || run.phase >= Phase::kLowQueued;
   ReadParameters read{
       .listener = this,
       .owner_id = id,
@@ -181,18 +202,27 @@ bool StatementRunner::handle_slice_end(std::uint64_t id, Run& run, QueryExecutio
       .priority = is_expensive ? ReadPriority::kBackground : ReadPriority::kInteractive,
       .deadline = run.task.deadline,
       .max_silence = run.task.max_silence,
-      .warms_replicas = !is_expensive && !run.task.plan->edge_folds.empty()};
-  for (SubRequest& request : execution.get_new_requests()) {
+      .warms_replicas = !is_expensive && !run.task.plan->edge_folds.empty(),
+      .cpu_time = run.task.usage != nullptr ? &run.task.usage->cpu_time : nullptr};
+  bool are_replies_due = false;
+  bool has_local_reply = false;
+  const auto add_local_reply = [&](std::string_view payload) {
+    has_local_reply = true;
+    are_replies_due |= execution.add_reply(read.sub_request_id, payload);
+  };
+  const LocalPayloadHandler local_handler = add_local_reply;
+  // If add_reply fails, it discards the remaining requests.
+  for (std::size_t index = 0; index < execution.get_new_requests().size(); ++index) {
+    SubRequest& request = execution.get_new_requests()[index];
     read.sub_request_id = request.id;
     read.partition = request.partition;
-    const Result<std::uint64_t> read_id = dispatcher_.start_read(read, request.bytes, now);
-    if (!read_id) {
-      finish_run(id, run, read_id.get_error());
-      return false;
-    }
-    run.read_ids.push_back(*read_id);
+    const Result<std::uint64_t> read_id =
+        dispatcher_.start_read(read, request.bytes, now, is_expensive ? nullptr : &local_handler);
+    RETURN_IF_ERROR(read_id);
+    if (*read_id != 0) run.read_ids.push_back(*read_id);
   }
-  return true;
+  if (has_local_reply) local_read_time_ += loop_.get_time() - now;
+  return are_replies_due;
 }
 
 void StatementRunner::post_slice(std::uint64_t id, Run& run) {
@@ -202,9 +232,8 @@ void StatementRunner::post_slice(std::uint64_t id, Run& run) {
     Run* current = runs_.find_object(id);
     if (current == nullptr) return;
     current->is_slice_posted = false;
-    const MonotonicTime now = loop_.get_time();
-    current->phase == Phase::kLowRunning ? run_slice(id, *current, now)
-                                         : continue_execution(id, *current, now);
+    current->phase == Phase::kLowRunning ? run_slice(id, *current)
+                                         : continue_execution(id, *current);
   });
 }
 
@@ -217,7 +246,7 @@ void StatementRunner::run_ready_slices() {
     ready_runs_.pop_front();
     if (Run* run = runs_.find_object(id)) {
       run->is_slice_posted = false;
-      continue_execution(id, *run, now);
+      continue_execution(id, *run);
     }
   }
   if (!ready_runs_.empty()) loop_.start_timer({}, [this] { run_ready_slices(); });
@@ -241,11 +270,15 @@ void StatementRunner::handle_read_reply(const ReadParameters& read, std::string_
   if (run.worker) return run.worker->add_reply(read.sub_request_id, payload);
   if (!run.execution->add_reply(read.sub_request_id, payload) || run.is_slice_posted) return;
   if (!is_iteration_full(now) || run.phase >= Phase::kLowQueued) {
-    return continue_execution(read.owner_id, run, now);
+    return continue_execution(read.owner_id, run);
   }
+  queue_ready_run(read.owner_id, run, now);
+}
+
+void StatementRunner::queue_ready_run(std::uint64_t id, Run& run, MonotonicTime now) {
   run.is_slice_posted = true;
   if (ready_runs_.empty()) loop_.defer_task([this] { run_ready_slices(); });
-  ready_runs_.push_back({read.owner_id, now});
+  ready_runs_.push_back({id, now});
 }
 
 void StatementRunner::handle_read_failure(const ReadParameters& read, Error error) {
@@ -291,12 +324,12 @@ void StatementRunner::release_run(std::uint64_t id, Run& run) {
   if (run.read_ids.capacity() > kMaxRetainedReadIdCount) run.read_ids.shrink_to_fit();
   if (run.execution) {
     metrics_.round_count += run.execution->get_counters().round_count;
-    metrics_.edge_count += run.execution->get_counters().edge_count;
-    if (run.task.usage != nullptr)
-      run.task.usage->edge_count += run.execution->get_counters().edge_count;
     run.execution->clear();
     recycle_execution(std::move(run.execution));
   }
+  metrics_.edge_count += run.edge_count;
+  if (run.task.usage != nullptr) run.task.usage->edge_count += run.edge_count;
+  run.edge_count = 0;
   run.task = {};
   run.is_slice_posted = false;
   if (run.phase == Phase::kLowRunning) low_running_count_.add_amount(-1);

@@ -10,6 +10,9 @@
 //
 // A statement with a long evaluation is expensive too, and starts again on a worker thread.
 //
+// Reads of this server's own replicas are direct calls, so a statement that needs no other server
+// ends in one go, and the next one reuses its execution while that is in the CPU cache.
+//
 // A slice runs in the handler of the request or reply that enables it, unless the loop's iteration
 // is full. It then waits in a queue that is served for a bounded time in each iteration, so that
 // deadline timers and replies stay on time at any load.
@@ -80,11 +83,19 @@ class StatementRunner final : private ReadListener {
   Error describe_timeout(std::uint64_t id) const;
   bool is_low_priority(std::uint64_t id) const;
 
+  // The time that all statements so far have spent in direct reads of this server's replicas.
+  Duration get_local_read_time() const { return local_read_time_; }
   std::int64_t get_queued_count() const { return get_count(Phase::kQueued); }
   bool has_backlog() const { return get_queued_count() + get_count(Phase::kLowQueued) > 0; }
 
  private:
   enum class Phase : std::uint8_t { kQueued, kInteractive, kStalled, kLowQueued, kLowRunning };
+
+  enum class NextStep : std::uint8_t {
+    kNone,            // The statement has ended, or waits for replies.
+    kProcessReplies,  // This server's own replicas have answered.
+    kRunSlice,        // Its budget ran out.
+  };
 
   struct Run {
     StatementTask task;
@@ -96,6 +107,7 @@ class StatementRunner final : private ReadListener {
     std::unique_ptr<QueryExecution> execution;  // Null while queued.
     std::vector<std::uint64_t> read_ids;        // May include reads that have ended.
     bool is_slice_posted = false;
+    std::uint64_t edge_count = 0;             // As of the last slice.
     std::unique_ptr<WorkerExecution> worker;  // Replaces `execution` if that needs a worker.
   };
 
@@ -121,11 +133,16 @@ class StatementRunner final : private ReadListener {
   void create_execution(Run& run);
   void begin_execution(std::uint64_t id, Run& run, MonotonicTime now);
   // Runs a slice now, later, or once the statement has a low-priority slot.
-  void continue_execution(std::uint64_t id, Run& run, MonotonicTime now);
-  void run_slice(std::uint64_t id, Run& run, MonotonicTime now);
-  // Returns true if the statement has not ended. `plan` is the one that `execution` runs.
-  bool handle_slice_end(std::uint64_t id, Run& run, QueryExecution& execution, ExecutionState state,
-                        const QueryPlanPtr& plan, MonotonicTime now);
+  void continue_execution(std::uint64_t id, Run& run);
+  void run_slice(std::uint64_t id, Run& run);
+  // `plan` is the one that `execution` runs.
+  NextStep handle_slice_end(std::uint64_t id, Run& run, QueryExecution& execution,
+                            ExecutionState state, const QueryPlanPtr& plan, MonotonicTime now);
+  // Returns true if direct reads have answered, and `execution` should run again.
+  Result<bool> start_reads(std::uint64_t id, Run& run, QueryExecution& execution,
+                           MonotonicTime now);
+  // Continues a statement whose replies have arrived, when the iteration has time for it.
+  void queue_ready_run(std::uint64_t id, Run& run, MonotonicTime now);
   void move_to_worker(std::uint64_t id, Run& run);
   void cancel_reads(Run& run);
   void post_slice(std::uint64_t id, Run& run);
@@ -164,6 +181,7 @@ class StatementRunner final : private ReadListener {
   // Both may hold the ids of statements that have ended.
   std::deque<ReadyRun> ready_runs_;  // Their replies arrived in a full iteration.
   std::deque<std::uint64_t> low_priority_queue_;
+  Duration local_read_time_{};
   bool is_admission_scheduled_ = false;
   bool is_slot_poll_scheduled_ = false;
 };

@@ -37,6 +37,7 @@ Status ReadExecution::begin_read(const AcceptedRead& read, ReaderPin pin,
   target_ = {read.request.partition, snapshot.get_epoch(), snapshot.get_timestamp()};
   catalog_ = snapshot.get_catalog();
   slice_count_ = 0;
+  cpu_time_ = {};
   if (read.request.kind == ReadKind::kExport) {
     Result<PartitionExporter> exporter =
         PartitionExporter::start_page(snapshot, read.request.payload);

@@ -50,11 +50,14 @@ class ReadExecution final : private PartitionProvider {
     return read_.request.kind == ReadKind::kQuery ? fragment_.get_reply() : encoded_reply_;
   }
   const Error* find_decline_reason() const { return fragment_.find_decline_reason(); }
-  Epoch get_catalog_version() const { return catalog_->version; }
+  const Catalog& get_catalog() const { return *catalog_; }
   std::size_t get_payload_bytes() const { return read_.request.payload.size(); }
   std::int64_t get_slice_count() const { return slice_count_; }
   // The work of the last slice, in the units of its budget.
   WorkBudget get_slice_work() const { return slice_work_; }
+  // The callers time the slices.
+  void add_cpu_time(Duration duration) { cpu_time_ += duration; }
+  Duration get_cpu_time() const { return cpu_time_; }
 
  private:
   const Partition* find_partition(PartitionId id, Epoch epoch) override;
@@ -66,6 +69,7 @@ class ReadExecution final : private PartitionProvider {
   std::string owned_payload_;
   std::int64_t slice_count_ = 0;
   WorkBudget slice_work_ = 0;
+  Duration cpu_time_{};
   std::optional<ReaderPin> pin_;  // Outlives the scans in fragment_.
   FragmentExecution fragment_;
   // Used instead of fragment_ for ReadKind::kExport.

@@ -10,6 +10,13 @@ constexpr std::size_t kMaxUnsentBytes = std::size_t{64} << 20;
 // Smaller replies are sent to a full connection too, once their read has started.
 constexpr std::size_t kLargeReplyBytes = 64 << 10;
 
+ReadReply make_result(const ReadExecution& execution, std::string_view payload) {
+  ReadReply reply{.payload = payload};
+  if (execution.get_catalog().cluster_version >= kFourthClusterVersion)
+    reply.trailer.value = {.cpu_time = execution.get_cpu_time()};
+  return reply;
+}
+
 }  // namespace
 
 void ReadReplier::handle_announcement(ServerId sender, const ReplyRouteAnnouncement& announcement) {
@@ -21,7 +28,8 @@ bool ReadReplier::is_connection_full(ServerId gateway) const {
   return context_.messenger.get_network().get_queued_bytes(gateway) > kMaxUnsentBytes;
 }
 
-void ReadReplier::send_result(const ReadExecution& execution) {
+void ReadReplier::send_result(const ReadExecution& execution,
+                              const LocalResultHandler* local_handler) {
   const AcceptedRead& read = execution.get_read();
   if (const Error* reason = execution.find_decline_reason()) {
     send_error(read, ReadStatus::kDeclined, *reason);
@@ -30,7 +38,7 @@ void ReadReplier::send_result(const ReadExecution& execution) {
   } else if (const Status status = check_reply_memory(execution); !status) {
     send_error(read, ReadStatus::kQueryError, status.get_error());
   } else if (!try_forward_rows(execution)) {
-    send_reply(read, {.payload = execution.get_reply()});
+    send_reply(read, make_result(execution, execution.get_reply()), local_handler);
   }
 }
 
@@ -51,7 +59,7 @@ bool ReadReplier::try_forward_rows(const ReadExecution& execution) {
     return false;
   }
   std::optional<SplitReply> split =
-      split_reply(plan_cache_, execution.get_catalog_version(), read.request.payload,
+      split_reply(plan_cache_, execution.get_catalog().version, read.request.payload,
                   execution.get_reply(), {forwarding->servers, forwarding->max_request_count});
   if (!split) return false;
 
@@ -60,7 +68,7 @@ bool ReadReplier::try_forward_rows(const ReadExecution& execution) {
   request.timeout =
       std::chrono::ceil<std::chrono::microseconds>(read.deadline - context_.loop.get_time());
   request.forwarding->max_request_count = forwarding->max_request_count / branch_count - 1;
-  ReadReply reply{.payload = split->remaining_reply};
+  ReadReply reply = make_result(execution, split->remaining_reply);
   for (ForwardedRequest& forwarded : split->requests) {
     request.partition = forwarded.partition;
     request.payload = forwarded.request;
@@ -97,11 +105,13 @@ ReadReplier::AppliedEpoch ReadReplier::find_applied_epoch(PartitionId partition)
   return last_applied_;
 }
 
-void ReadReplier::send_reply(const AcceptedRead& read, ReadReply reply) {
+void ReadReplier::send_reply(const AcceptedRead& read, ReadReply reply,
+                             const LocalResultHandler* local_handler) {
   const AppliedEpoch applied = find_applied_epoch(read.request.partition);
   reply.request_id = read.request.request_id;
   reply.applied_epoch = applied.epoch;
   reply.applied_time = applied.timestamp;
+  if (local_handler != nullptr) return (*local_handler)(reply);
   if (!read.request.is_branch()) return context_.messenger.send_message(read.sender, reply);
 
   reply.branch_id = read.request.forwarding->branch_id;

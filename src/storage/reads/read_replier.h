@@ -3,6 +3,7 @@
 // Threads: the reader's event loop's.
 #pragma once
 
+#include "rpc/local_reader.h"
 #include "storage/reads/read_execution.h"
 #include "storage/storage_context.h"
 
@@ -24,8 +25,8 @@ class ReadReplier {
 
   // True if so many replies to `gateway` are unsent that its reads are refused.
   bool is_connection_full(ServerId gateway) const;
-  // `execution` is complete.
-  void send_result(const ReadExecution& execution);
+  // `execution` is complete. `local_handler`, if not null, replaces the message of a plain result.
+  void send_result(const ReadExecution& execution, const LocalResultHandler* local_handler);
   void send_refusal(const AcceptedRead& read, ReadStatus status);
   void send_error(const AcceptedRead& read, ReadStatus status, const Error& error);
 
@@ -40,7 +41,8 @@ class ReadReplier {
   bool try_forward_rows(const ReadExecution& execution);
   AppliedEpoch find_applied_epoch(PartitionId partition);
   // Sets the ids and the applied epoch of `reply`.
-  void send_reply(const AcceptedRead& read, ReadReply reply);
+  void send_reply(const AcceptedRead& read, ReadReply reply,
+                  const LocalResultHandler* local_handler = nullptr);
 
   const ServerContext& context_;
   ReplicaView& replicas_;

@@ -1,5 +1,6 @@
 #include "storage/reads/read_service.h"
 
+#include <absl/cleanup/cleanup.h>
 #include <absl/container/btree_set.h>
 
 #include <algorithm>
@@ -51,6 +52,7 @@ ReadService::ReadService(ServerContext context, const StorageSettings& settings,
                    finish_execution(std::move(execution), status);
                  }),
       periodic_timer_(context_.loop, [this] { run_periodic_tasks(); }) {
+  context_.messenger.set_local_reader(this);
   periodic_timer_.start_if_idle(kPeriodicInterval);
 }
 
@@ -61,18 +63,29 @@ void ReadService::append_samples(MetricSamples& samples) const {
                      MetricType::kGauge, static_cast<double>(queued_count)});
 }
 
-void ReadService::handle_request(ServerId sender, const ReadRequest& request) {
+AcceptedRead ReadService::accept_read(ServerId sender, const ReadRequest& request) {
   ++metrics_.read_count;
   const MonotonicTime now = context_.loop.get_time();
   if (request.priority == ReadPriority::kInteractive) scheduler_.record_interactive_read(now);
-  const AcceptedRead read{sender, request, now + std::clamp(request.timeout, 0us, kMaxTimeout)};
-  if (!can_join_batch(request) || !backlog_.is_empty()) {
-    if (const Status status = check_message_memory(request.payload.size()); !status) {
-      return replier_.send_error(read, ReadStatus::kQueryError, status.get_error());
-    }
-    if (!try_admit_read(read)) hold_read(read);
-    return;
+  return {sender, request, now + std::clamp(request.timeout, 0us, kMaxTimeout)};
+}
+
+void ReadService::admit_single_read(const AcceptedRead& read) {
+  if (const Status status = check_message_memory(read.request.payload.size()); !status) {
+    return replier_.send_error(read, ReadStatus::kQueryError, status.get_error());
   }
+  if (!try_admit_read(read)) hold_read(read);
+}
+
+void ReadService::run_local_read(const ReadRequest& request, LocalResultHandler on_result) {
+  local_handler_ = &on_result;
+  const absl::Cleanup reset_handler = [this] { local_handler_ = nullptr; };
+  admit_single_read(accept_read(context_.server_id, request));
+}
+
+void ReadService::handle_request(ServerId sender, const ReadRequest& request) {
+  const AcceptedRead read = accept_read(sender, request);
+  if (!can_join_batch(request) || !backlog_.is_empty()) return admit_single_read(read);
   StoredRead& arrival = arrivals_[arrival_count_++];
   arrival.read = read;
   arrival.payload = request.payload;
@@ -92,10 +105,15 @@ void ReadService::admit_arrivals() {
 }
 
 WorkBudget ReadService::run_batch() {
+  const MonotonicTime start_time = context_.loop.get_time();
   ReadExecution::run_first_slices(batch_, kReadSliceBudget);
+  const Duration batch_time = context_.loop.get_time() - start_time;
   WorkBudget work = 0;
+  for (const ExecutionPtr& execution : batch_) work += execution->get_slice_work();
   for (ExecutionPtr& execution : batch_) {
-    work += execution->get_slice_work();
+    // The reads have taken turns, so their work apportions the time.
+    execution->add_cpu_time(batch_time * (execution->get_slice_work() + kReadCost) /
+                            (work + kReadCost * std::ssize(batch_)));
     backlog_.charge_work(execution->get_read(), execution->get_slice_work());
     if (execution->is_fragment_done()) {
       finish_execution(std::move(execution), ReadStatus::kOk);
@@ -225,7 +243,9 @@ WorkBudget ReadService::start_read(AcceptedRead read, bool joins_batch) {
   if (joins_batch) {
     batch_.emplace_back(std::move(execution))->start_fragment();
   } else if (request.priority == ReadPriority::kInteractive) {
+    const MonotonicTime start_time = context_.loop.get_time();
     const bool is_complete = execution->run_slice(kReadSliceBudget);
+    execution->add_cpu_time(context_.loop.get_time() - start_time);
     work += execution->get_slice_work();
     is_complete ? finish_execution(std::move(execution), ReadStatus::kOk)
                 : queue_execution(std::move(execution));
@@ -360,7 +380,7 @@ void ReadService::finish_execution(ExecutionPtr execution, ReadStatus status) {
     deferred_reads_.erase(std::pair(read.sender, read.request.request_id));
   }
   if (status == ReadStatus::kOk) {
-    replier_.send_result(*execution);
+    replier_.send_result(*execution, local_handler_);
   } else {
     replier_.send_refusal(execution->get_read(), status);
   }

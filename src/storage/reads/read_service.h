@@ -22,11 +22,13 @@
 
 namespace epochgraph::storage {
 
-class ReadService {
+class ReadService final : public LocalReader {
  public:
   ReadService(ServerContext context, const StorageSettings& settings, SharedReplicas& replicas);
+  ~ReadService() override { context_.messenger.set_local_reader(nullptr); }
 
   void handle_request(ServerId sender, const ReadRequest& request);
+  void run_local_read(const ReadRequest& request, LocalResultHandler on_result) override;
   void handle_cancel(ServerId sender, const ReadCancel& cancel);
   ReadReplier& get_replier() { return replier_; }
   void append_samples(MetricSamples& samples) const;
@@ -36,6 +38,8 @@ class ReadService {
     MonotonicTime release_time;
   };
 
+  AcceptedRead accept_read(ServerId sender, const ReadRequest& request);
+  void admit_single_read(const AcceptedRead& read);
   WorkBudget get_iteration_budget() const;
   void admit_arrivals();
   // Starts the read, or adds it to the backlog. Returns false, without a reply, if it should wait
@@ -75,6 +79,7 @@ class ReadService {
   std::size_t arrival_count_ = 0;
   std::vector<ExecutionPtr> batch_;  // Empty between tasks.
   bool is_admission_scheduled_ = false;
+  const LocalResultHandler* local_handler_ = nullptr;  // Set during run_local_read.
 
   // The work of the reads that have started on arrival in this iteration.
   WorkBudget iteration_work_ = 0;

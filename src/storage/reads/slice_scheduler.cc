@@ -105,6 +105,7 @@ WorkBudget SliceScheduler::run_next_slice(std::deque<ExecutionPtr>& queue) {
   const bool is_complete =
       execution->run_slice(&queue == &long_reads_ ? kBackgroundSliceBudget : kReadSliceBudget);
   const WorkBudget work = execution->get_slice_work();
+  execution->add_cpu_time(loop_.get_time() - now);
   if (is_complete) {
     on_end_(std::move(execution), ReadStatus::kOk);
   } else if (&queue == &short_reads_ && execution->get_slice_count() >= kMaxShortSliceCount) {
