@@ -3,6 +3,7 @@ if(EPOCHGRAPH_SANITIZERS)
   return()
 endif()
 
+add_subdirectory(apply)
 add_subdirectory(driver)
 add_subdirectory(faults)
 add_subdirectory(payments)
