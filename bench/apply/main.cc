@@ -146,7 +146,8 @@ class ApplyBenchmark {
     print_memory("at the end of the stream");
   }
 
-  // Applies make_event(index) for about a tenth of `node_count` nodes, and lets the versions expire.
+  // Applies make_event(index) for about a tenth of `node_count` nodes, and lets the versions
+  // expire.
   template <typename EventFactory>
   void apply_node_events(std::string_view title, std::uint32_t node_count,
                          EventFactory make_event) {

@@ -53,7 +53,9 @@ void Partition::apply_replicated_step(WorkBudget budget) {
   components_->store.replicated.apply_step(budget);
 }
 
-bool Partition::apply_step(WorkBudget budget) { return components_->applier.apply_step(budget); }
+bool Partition::apply_step(WorkBudget budget) {
+  return components_->applier.apply_step(budget, latch_.get());
+}
 
 std::size_t Partition::count_step_record_bytes(WorkBudget budget) const {
   return components_->applier.count_step_record_bytes(budget);

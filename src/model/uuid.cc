@@ -1,6 +1,7 @@
-// Converts 8 digits at a time, as the bytes of a little-endian word.
+// Formats 8 digits at a time, as the bytes of a little-endian word, and parses 16 as a vector.
 #include "model/uuid.h"
 
+#include <algorithm>
 #include <bit>
 #include <cstring>
 
@@ -23,34 +24,46 @@ std::uint64_t format_digits(std::uint32_t number) {
   return __builtin_bswap64(nibbles + '0' * kLowBitOfEachByte + ('a' - '0' - 10) * letter_flags);
 }
 
-// The result is arbitrary if a byte is not a hexadecimal digit.
-std::uint32_t parse_digits(std::uint64_t digits) {
-  const std::uint64_t letter_flags = digits >> 6 & kLowBitOfEachByte;
-  std::uint64_t number = __builtin_bswap64(digits + 9 * letter_flags) & 0x0f0f0f0f0f0f0f0f;
-  number = (number | number >> 4) & 0x00ff00ff00ff00ff;
-  number = (number | number >> 8) & 0x0000ffff0000ffff;
-  return static_cast<std::uint32_t>(number | number >> 16);
+using ByteVector [[gnu::vector_size(16)]] = std::uint8_t;
+using PairVector [[gnu::vector_size(16)]] = std::uint16_t;
+
+ByteVector load_vector(const char* text) {
+  ByteVector bytes;
+  std::memcpy(&bytes, text, sizeof(bytes));
+  return bytes;
+}
+
+// Each even byte of the result is the number of two digits. Sets a bit of `errors` unless all of
+// `digits` are lowercase hexadecimal digits.
+ByteVector parse_digits(ByteVector digits, ByteVector& errors) {
+  const auto is_digit = std::bit_cast<ByteVector>(digits - '0' <= 9);
+  const auto is_letter = std::bit_cast<ByteVector>(digits - 'a' <= 5);
+  errors |= ~(is_digit | is_letter);
+  const auto nibbles = std::bit_cast<PairVector>((digits & 15) + (is_letter & 9));
+  return std::bit_cast<ByteVector>(nibbles << 4 | nibbles >> 8);
 }
 
 }  // namespace
 
 std::optional<Uuid> parse_uuid(std::string_view text) {
   if (text.size() != sizeof(UuidText)) return std::nullopt;
-  std::array<std::uint32_t, 4> numbers;
-  bool is_canonical = true;
-#pragma GCC unroll 4
-  for (std::size_t index = 0; index < numbers.size(); ++index) {
-    std::uint32_t first = 0;
-    std::uint32_t second = 0;
-    std::memcpy(&first, &text[kGroupOffsets[2 * index]], sizeof(first));
-    std::memcpy(&second, &text[kGroupOffsets[2 * index + 1]], sizeof(second));
-    const std::uint64_t digits = std::uint64_t{second} << 32 | first;
-    numbers[index] = parse_digits(digits);
-    is_canonical &= format_digits(numbers[index]) == digits && text[kHyphenOffsets[index]] == '-';
-  }
-  if (!is_canonical) return std::nullopt;
-  return Uuid{std::uint64_t{numbers[0]} << 32 | numbers[1],
-              std::uint64_t{numbers[2]} << 32 | numbers[3]};
+  const ByteVector first = load_vector(text.data());
+  const ByteVector middle = load_vector(text.data() + 16);
+  const ByteVector last = load_vector(text.data() + 20);
+  ByteVector errors{};
+  const ByteVector high = parse_digits(
+      __builtin_shufflevector(first, middle, 0, 1, 2, 3, 4, 5, 6, 7, 9, 10, 11, 12, 14, 15, 16, 17),
+      errors);
+  const ByteVector low = parse_digits(__builtin_shufflevector(middle, last, 3, 4, 5, 6, 20, 21, 22,
+                                                              23, 24, 25, 26, 27, 28, 29, 30, 31),
+                                      errors);
+  const auto error_words = std::bit_cast<std::array<std::uint64_t, 2>>(errors);
+  const auto is_hyphen = [&](std::size_t offset) { return text[offset] == '-'; };
+  if ((error_words[0] | error_words[1]) != 0 || !std::ranges::all_of(kHyphenOffsets, is_hyphen))
+    return std::nullopt;
+  const auto words = std::bit_cast<std::array<std::uint64_t, 2>>(__builtin_shufflevector(
+      high, low, 14, 12, 10, 8, 6, 4, 2, 0, 30, 28, 26, 24, 22, 20, 18, 16));
+  return Uuid{words[0], words[1]};
 }
 
 std::string_view format_uuid(const Uuid& uuid, UuidText& buffer) {

@@ -4,15 +4,13 @@
 #include <new>
 
 #include "graph/adjacency/address_width.h"
+#include "graph/adjacency/branchless_search.h"
 #include "graph/adjacency/edge_block_descriptors.h"
 #include "graph/memory/checksum.h"
 
 namespace epochgraph::graph_internal {
 namespace {
 
-using Uint128 = __uint128_t;
-
-// Sets bits in a field that is zero.
 // Of consecutive rows, keeps those whose word under `mask` is in [min, min + span].
 void filter_run(const char* first_field, std::size_t row_size, std::uint64_t mask,
                 std::uint64_t min, std::uint64_t span, RowSelection& selection) {
@@ -31,6 +29,7 @@ void filter_run(const char* first_field, std::size_t row_size, std::uint64_t mas
   selection.count = kept_count;
 }
 
+// Sets bits in a field that is zero.
 void set_bits(char* row, std::size_t bit_offset, std::uint64_t bits) {
   std::uint64_t word = 0;
   std::memcpy(&word, row + bit_offset / 8, sizeof(word));
@@ -57,22 +56,6 @@ CellRange compute_cell_range(const RowBuffer::Column& cells, std::size_t begin, 
       range.include_cell(Cell::make_value(cells.values[index]));
   }
   return range;
-}
-
-// The number of `count` sorted keys whose two leading fields, as returned by `get_prefix(index)`,
-// are below `bound`. It has no unpredictable branch. Requires `count` > 0.
-template <typename PrefixGetter>
-std::size_t count_preceding_keys(std::size_t count, std::pair<std::int64_t, std::int64_t> bound,
-                                 PrefixGetter get_prefix) {
-  const auto is_preceding = [&](std::size_t index) -> std::size_t {
-    const auto [first, second] = get_prefix(index);
-    return static_cast<std::size_t>(first < bound.first) |
-           (static_cast<std::size_t>(first == bound.first) &
-            static_cast<std::size_t>(second < bound.second));
-  };
-  std::size_t begin = 0;
-  for (; count > 1; count -= count / 2) begin += count / 2 * is_preceding(begin + count / 2);
-  return begin + is_preceding(begin);
 }
 
 }  // namespace
@@ -210,7 +193,7 @@ EdgeBlock* EdgeBlock::create_block(const RowBuffer& rows, std::size_t begin, std
 }
 
 std::uint64_t EdgeBlock::compute_checksum() const {
-  return hash_string(
+  return compute_memory_checksum(
       {reinterpret_cast<const char*>(this) + kContentOffset, get_size() - kContentOffset});
 }
 
@@ -253,12 +236,6 @@ inline void EdgeBlock::write_neighbor(char* row, std::size_t size, std::int64_t 
     std::memcpy(row + kWideNeighborSize, &high, kHashedNeighborSize - kWideNeighborSize);
 }
 
-inline bool EdgeBlock::Column::can_encode(const Cell& cell) const {
-  if (cell.is_null) return null_mode != kNoNulls;
-  return null_mode != kAllNulls &&
-         static_cast<std::uint64_t>(cell.value) - get_base() <= get_mask();
-}
-
 inline void EdgeBlock::Column::write_cell(char* row, const Cell& cell) const {
   if (!cell.is_null) {
     set_bits(row, bit_offset, static_cast<std::uint64_t>(cell.value) - get_base());
@@ -267,7 +244,8 @@ inline void EdgeBlock::Column::write_cell(char* row, const Cell& cell) const {
   }
 }
 
-EdgeBlock* EdgeBlock::insert_row(EdgeBlock* block, std::size_t index, RowSpan row, Arena& arena) {
+EdgeBlock* EdgeBlock::insert_row(EdgeBlock* block, std::size_t index, const EncodedRow& row,
+                                 Arena& arena) {
   const std::size_t size = block->get_size();
   if (block->spare_row_count_ > 0) {
     --block->spare_row_count_;
@@ -277,7 +255,7 @@ EdgeBlock* EdgeBlock::insert_row(EdgeBlock* block, std::size_t index, RowSpan ro
   std::memmove(block->get_row_address(index + 1), block->get_row_address(index),
                (block->row_count_ - index) * block->row_size_);
   ++block->row_count_;
-  block->encode_row(index, row);
+  block->overwrite_row(index, row);
   return block;
 }
 
@@ -310,12 +288,21 @@ EdgeBlock* EdgeBlock::compact_block(EdgeBlock* block, Arena& arena) {
 }
 
 void EdgeBlock::decode_row(std::size_t index, std::span<Cell> row) const {
-  const EdgeKey key = get_key(index);
-  row[kEdgeIdColumn] = Cell::make_value(key.id);
-  row[kNeighborLowColumn] = Cell::make_value(key.neighbor_low);
-  row[kNeighborHighColumn] = Cell::make_value(key.neighbor_high);
-  for (std::size_t column = kInsertEpochColumn; column < row.size(); ++column)
-    row[column] = get_cell(index, column);
+  const char* address = get_row_address(index);
+  row[kEdgeIdColumn] =
+      Cell::make_value(has_ids_ != 0 ? get_descriptors()[0].read_value(address) : 0);
+  row[kNeighborLowColumn] = Cell::make_value(static_cast<std::int64_t>(get_neighbor_low(index)));
+  row[kNeighborHighColumn] = Cell::make_value(get_neighbor_high(index));
+  row[kInsertEpochColumn] = {};
+  const std::size_t first_column = has_insert_epochs() ? kInsertEpochColumn : kLeadingColumnCount;
+  const std::size_t end_column = std::min<std::size_t>(column_count_, row.size());
+  const Column* next_descriptor = get_descriptors() + (first_column - omitted_descriptor_count_);
+  for (Cell& cell : row.subspan(first_column, end_column - first_column)) {
+    const Column descriptor = *next_descriptor++;
+    cell = Cell::make_value(descriptor.read_value(address));
+    if (descriptor.null_mode != kNoNulls && descriptor.is_null(address)) cell = {};
+  }
+  std::ranges::fill(row.subspan(end_column), Cell{});
 }
 
 void EdgeBlock::append_rows_to(RowBuffer& rows) const {
@@ -341,37 +328,64 @@ void EdgeBlock::append_rows_to(RowBuffer& rows) const {
   }
 }
 
-std::size_t EdgeBlock::find_lower_bound(const EdgeKey& key) const {
-  if (row_count_ == 0 || get_key(row_count_ - 1) < key) return row_count_;
-  const Column id_column = get_column(kEdgeIdColumn);
-  const char* first_row = get_row_address(0);
+std::size_t EdgeBlock::count_rows_below(const Column& descriptor, std::int64_t bound) const {
+  const char* first_field = get_row_address(0) + descriptor.bit_offset / 8;
   const std::size_t row_size = row_size_;
-  std::size_t index = 0;
-  if (time_column_ == 0) {
-    const Column low_column = get_column(kNeighborLowColumn);
-    index = count_preceding_keys(row_count_, {key.id, key.neighbor_low}, [&](std::size_t probe) {
-      const char* row = first_row + probe * row_size;
-      return std::pair(id_column.read_value(row), low_column.read_value(row));
-    });
-  } else {
-    const Column time_column = get_time_descriptor();
-    index = count_preceding_keys(row_count_, {key.time, key.id}, [&](std::size_t probe) {
-      const char* row = first_row + probe * row_size;
-      const std::int64_t id = id_column.read_value(row);
-      return std::pair(get_key_time(id, time_column.read_cell(row)), id);
-    });
-  }
-  while (get_key(index) < key) ++index;
-  return index;
+  const std::uint64_t shift = descriptor.bit_offset % 8;
+  const std::uint64_t mask = descriptor.get_mask();
+  const std::uint64_t base = descriptor.get_base();
+  return count_leading_matches(row_count_, [=](std::size_t index) {
+    std::uint64_t word = 0;
+    std::memcpy(&word, first_field + index * row_size, sizeof(word));
+    return static_cast<std::int64_t>(base + (word >> shift & mask)) < bound;
+  });
 }
 
-std::optional<EdgeKey> EdgeBlock::find_key(EdgeKey key) const {
-  RowSelection selection(0, row_count_);
-  filter_rows({kEdgeIdColumn, {key.id, key.id}}, selection);
-  for (const std::uint8_t index : selection.get_indexes()) {
-    const EdgeKey candidate = get_key(index);
-    key.time = candidate.time;
-    if (candidate == key) return key;
+// The first field that differs between the rows decides, except for ties.
+std::size_t EdgeBlock::find_lower_bound(const EdgeKey& key) const {
+  if (row_count_ == 0) return 0;
+  std::size_t index = 0;
+  if (time_column_ != 0) {
+    // The keys without a time are the first ones.
+    const char* first_row = get_row_address(0);
+    const Column& times = get_time_descriptor();
+    if (get_key_time(get_column(kEdgeIdColumn).read_value(first_row), times.read_cell(first_row)) !=
+        kNoTime)
+      index = count_rows_below(times, key.time);
+  } else if (key.has_time()) {
+    return row_count_;
+  } else if (has_ids_ != 0) {
+    index = count_rows_below(get_descriptors()[0], key.id);
+  } else if (key.id == 0) {
+    index = count_rows_below(get_column(kNeighborLowColumn), key.neighbor_low);
+  }
+  constexpr int kMaxLinearStepCount = 4;
+  for (int step = 0; step < kMaxLinearStepCount; ++step, ++index) {
+    if (index == row_count_ || get_key(index) >= key) return index;
+  }
+  return index + count_leading_matches(row_count_ - index, [&](std::size_t offset) {
+           return get_key(index + offset) < key;
+         });
+}
+
+std::optional<std::size_t> EdgeBlock::find_row(const EdgeKey& key) const {
+  const Column ids = get_column(kEdgeIdColumn);
+  const std::uint64_t code = static_cast<std::uint64_t>(key.id) - ids.get_base();
+  if (code > ids.get_mask()) return std::nullopt;
+  const std::uint64_t mask = ids.get_mask() << (ids.bit_offset % 8);
+  const std::uint64_t expected_bits = code << (ids.bit_offset % 8);
+  const std::size_t row_count = row_count_;
+  const std::size_t row_size = row_size_;
+  const char* field = get_row_address(0) + ids.bit_offset / 8;
+  for (std::size_t index = 0; index < row_count; ++index, field += row_size) {
+    std::uint64_t word = 0;
+    std::memcpy(&word, field, sizeof(word));
+    if ((word & mask) != expected_bits) [[likely]]
+      continue;
+    if (get_neighbor_low(index) == static_cast<std::uint64_t>(key.neighbor_low) &&
+        get_neighbor_high(index) == key.neighbor_high) {
+      return index;
+    }
   }
   return std::nullopt;
 }
@@ -440,42 +454,44 @@ bool EdgeBlock::fills_last_size_class(std::size_t max_row_count) const {
          next_capacity >= get_rows_offset() + (max_row_count + 1) * row_size_;
 }
 
-bool EdgeBlock::can_encode(RowSpan row) const {
-  bool is_encodable =
-      (has_ids_ != 0 || row[kEdgeIdColumn].value == 0) &&
-      (neighbor_size_ == kHashedNeighborSize || row[kNeighborHighColumn].value == 0) &&
-      (has_insert_epochs() || row[kInsertEpochColumn].is_null);
+bool EdgeBlock::try_encode_row(RowSpan row, EncodedRow& encoded) const {
+  const bool has_omitted_value =
+      (has_ids_ == 0 && row[kEdgeIdColumn].value != 0) ||
+      (neighbor_size_ != kHashedNeighborSize && row[kNeighborHighColumn].value != 0) ||
+      (!has_insert_epochs() && !row[kInsertEpochColumn].is_null) ||
+      !std::ranges::all_of(row.subspan(column_count_), &Cell::is_null);
+  if (has_omitted_value) return false;
+  // The words are aligned, so each load is forwarded from the preceding store.
+  std::uint64_t* const words = encoded.words_.data();
+  constexpr std::size_t kShortWordCount = 8;
+  std::fill_n(words, kShortWordCount, 0);
+  for (std::size_t index = kShortWordCount; index <= row_size_ / 8U; ++index) words[index] = 0;
+  if (neighbor_size_ != 0) {
+    words[0] = static_cast<std::uint64_t>(row[kNeighborLowColumn].value);
+    words[1] = static_cast<std::uint32_t>(row[kNeighborHighColumn].value);
+  }
+  bool is_encodable = true;
   visit_descriptors([&](std::size_t column, const Column descriptor) {
-    is_encodable &= descriptor.can_encode(row[column]);
+    const Cell& cell = row[column];
+    std::size_t bit_offset = descriptor.bit_offset;
+    std::uint64_t code = static_cast<std::uint64_t>(cell.value) - descriptor.get_base();
+    if (cell.is_null || descriptor.null_mode == kAllNulls || code > descriptor.get_mask())
+        [[unlikely]] {
+      if (!cell.is_null || descriptor.null_mode == kNoNulls) is_encodable = false;
+      if (!cell.is_null || descriptor.null_mode != kSomeNulls) return;
+      --bit_offset;
+      code = 1;
+    }
+    const std::size_t shift = bit_offset % 64;
+    words[bit_offset / 64] |= code << shift;
+    // Fields are in increasing order, so no earlier one has a bit in the next word.
+    words[bit_offset / 64 + 1] = code >> 1 >> (shift ^ 63);
   });
-  return is_encodable && std::ranges::all_of(row.subspan(column_count_), &Cell::is_null);
+  return is_encodable;
 }
 
-void EdgeBlock::encode_row(std::size_t index, RowSpan row) {
-  // Fields are collected in a register. Setting them in memory one by one would make each load
-  // wait for the preceding, overlapping store.
-  char* address = get_row_address(index);
-  const std::size_t row_size = row_size_;
-  std::size_t stored_size = neighbor_size_;
-  if (stored_size != 0) {
-    write_neighbor(address, stored_size, row[kNeighborLowColumn].value,
-                   row[kNeighborHighColumn].value);
-  }
-  Uint128 pending_bits = 0;
-  visit_descriptors([&](std::size_t column, const Column descriptor) {
-    if (descriptor.null_mode == kAllNulls) return;
-    const Cell& cell = row[column];
-    const std::size_t bit_offset = descriptor.bit_offset - (cell.is_null ? 1 : 0);
-    for (; bit_offset >= 8 * stored_size + 64; stored_size += 8, pending_bits >>= 64) {
-      std::memcpy(address + stored_size, &pending_bits, 8);
-    }
-    const std::uint64_t code =
-        cell.is_null ? 1 : static_cast<std::uint64_t>(cell.value) - descriptor.get_base();
-    pending_bits |= Uint128{code} << (bit_offset - 8 * stored_size);
-  });
-  // A last field that is null may leave more than the pending bits unwritten.
-  const std::array<Uint128, 2> tail{pending_bits, 0};
-  std::memcpy(address + stored_size, tail.data(), row_size - stored_size);
+void EdgeBlock::overwrite_row(std::size_t index, const EncodedRow& row) {
+  std::memcpy(get_row_address(index), row.words_.data(), row_size_);
   checksum_ = compute_checksum();
 }
 

@@ -104,6 +104,14 @@ struct RowSelection {
   std::array<std::uint8_t, kMaxBlockRowCount> indexes;
 };
 
+// One row in the format of one block.
+class EncodedRow {
+  friend class EdgeBlock;
+
+  // Column::bit_offset has 17 bits. A field also writes the word after its first one.
+  std::array<std::uint64_t, (1 << 17) / 64 + 2> words_;
+};
+
 // The static functions that take a block may move it, and return its new address.
 class EdgeBlock {
  public:
@@ -115,8 +123,8 @@ class EdgeBlock {
   }
   // Releases the spare rows, and applies Arena::compact_bytes.
   static EdgeBlock* compact_block(EdgeBlock* block, Arena& arena);
-  // Requires can_encode(row).
-  static EdgeBlock* insert_row(EdgeBlock* block, std::size_t index, RowSpan row, Arena& arena);
+  static EdgeBlock* insert_row(EdgeBlock* block, std::size_t index, const EncodedRow& row,
+                               Arena& arena);
   // Keeps the space of a few rows, so that alternating deletes and inserts do not move the block.
   static EdgeBlock* erase_rows(EdgeBlock* block, std::span<const std::uint8_t> indexes,
                                Arena& arena);
@@ -165,8 +173,8 @@ class EdgeBlock {
   bool has_key_at(std::size_t index, const EdgeKey& key) const {
     return index < row_count_ && get_key(index) == key;
   }
-  // The key of the row with the id and the neighbor of `key`, by a linear search.
-  std::optional<EdgeKey> find_key(EdgeKey key) const;
+  // The index of the row with the id and the neighbor of `key`, by a linear search.
+  std::optional<std::size_t> find_row(const EdgeKey& key) const;
   // Removes the rows that `filter` rejects from `selection`. The filter's range is not empty.
   void filter_rows(const CellFilter& filter, RowSelection& selection) const;
   // Stores the non-null cells of the selected rows in `values`, and returns their number.
@@ -204,10 +212,9 @@ class EdgeBlock {
   }
   // True if another row needs a larger size class, which `max_row_count` rows would not fill.
   bool fills_last_size_class(std::size_t max_row_count) const;
-  // True if every cell of `row` fits into the existing bit fields.
-  bool can_encode(RowSpan row) const;
-  // Requires can_encode(row).
-  void encode_row(std::size_t index, RowSpan row);
+  // Returns false unless every cell of `row` fits into the existing bit fields.
+  bool try_encode_row(RowSpan row, EncodedRow& encoded) const;
+  void overwrite_row(std::size_t index, const EncodedRow& row);
 
   // Aborts the process if the header, the descriptors or the rows do not match their checksum.
   // Every update computes a new checksum, so this call must precede it.
@@ -222,11 +229,19 @@ class EdgeBlock {
   static constexpr std::size_t kWideNeighborSize = 8;
   static constexpr std::size_t kHashedNeighborSize = 12;
 
+  // Indexed by width. It has an element for every value of that bit field.
+  static constexpr std::array<std::uint64_t, 128> kFieldMasks = [] {
+    std::array<std::uint64_t, 128> masks{};
+    for (std::size_t width = 1; width < masks.size(); ++width)
+      masks[width] = 2 * masks[width - 1] + 1;
+    return masks;
+  }();
+
   struct Column {
     std::uint64_t get_base() const {
       return static_cast<std::uint64_t>(base_mantissa) << (2 * base_exponent);
     }
-    std::uint64_t get_mask() const { return width == 0 ? 0 : ~std::uint64_t{0} >> (64 - width); }
+    std::uint64_t get_mask() const { return kFieldMasks[width]; }
     // The field, followed by other bits.
     std::uint64_t read_word(const char* row) const {
       std::uint64_t word = 0;
@@ -243,7 +258,6 @@ class EdgeBlock {
     Cell read_cell(const char* row) const {
       return is_null(row) ? Cell{} : Cell::make_value(read_value(row));
     }
-    bool can_encode(const Cell& cell) const;
     // The narrowest field for `range`, without an offset.
     static Column make_column(const CellRange& range, bool has_nulls);
     // Moves an eighth of the unused codes below the values; ids and timestamps tend to increase.
@@ -274,6 +288,8 @@ class EdgeBlock {
   // Writes rows from `begin` into a block that has its header and its descriptors.
   void encode_rows(const RowBuffer& rows, std::size_t begin);
   static void write_neighbor(char* row, std::size_t size, std::int64_t low, std::int64_t high);
+  // The number of rows whose value of the column `descriptor`, which increases, is below `bound`.
+  std::size_t count_rows_below(const Column& descriptor, std::int64_t bound) const;
   // For read_block; each requires the preceding ones.
   bool has_valid_header() const;
   bool has_valid_descriptors() const;

@@ -93,8 +93,9 @@ TEST_F(EdgeBlockTest, StoresEveryCombinationOfLeadingColumns) {
       rows.push_back(make_row(key, select_value(3, 50 + index), select_value(4, kWideLow * index)));
     }
     EdgeBlock* block = create_block({rows[0], rows[2]});
-    ASSERT_TRUE(block->can_encode(rows[1]));
-    block = EdgeBlock::insert_row(block, 1, rows[1], arena_);
+    EncodedRow encoded;
+    ASSERT_TRUE(block->try_encode_row(rows[1], encoded));
+    block = EdgeBlock::insert_row(block, 1, encoded, arena_);
     expect_rows(*block, rows);
 
     std::string bytes;
@@ -123,11 +124,15 @@ TEST_F(EdgeBlockTest, ReadOrUpdateOfACorruptedBlockAborts) {
 
 TEST_F(EdgeBlockTest, RefusesRowThatNeedsOmittedColumn) {
   const EdgeBlock* block = create_block({make_row({0, kWideLow, 0})});
-  EXPECT_TRUE(block->can_encode(make_row({0, 5, 0})));
-  EXPECT_FALSE(block->can_encode(make_row({1, 5, 0})));
-  EXPECT_FALSE(block->can_encode(make_row({0, 5, 1})));
-  EXPECT_FALSE(block->can_encode(make_row({0, 5, 0}, Cell::make_value(0))));
-  EXPECT_FALSE(block->can_encode(make_row({0, 5, 0}, {}, Cell::make_value(0))));
+  const auto can_encode = [&](RowSpan row) {
+    EncodedRow encoded;
+    return block->try_encode_row(row, encoded);
+  };
+  EXPECT_TRUE(can_encode(make_row({0, 5, 0})));
+  EXPECT_FALSE(can_encode(make_row({1, 5, 0})));
+  EXPECT_FALSE(can_encode(make_row({0, 5, 1})));
+  EXPECT_FALSE(can_encode(make_row({0, 5, 0}, Cell::make_value(0))));
+  EXPECT_FALSE(can_encode(make_row({0, 5, 0}, {}, Cell::make_value(0))));
 }
 
 }  // namespace

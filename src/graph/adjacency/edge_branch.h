@@ -2,6 +2,7 @@
 #pragma once
 
 #include <algorithm>
+#include <bit>
 #include <cstdint>
 #include <memory_resource>
 #include <span>
@@ -101,10 +102,15 @@ struct EdgeBranch {
     reserve_ranges(get_range_offset(row.size()));
     const std::span<CellRange> child_ranges = get_ranges(index);
     child_ranges[0].include_cell(row[kEdgeIdColumn]);
-    include_nulls(row.size(), [&](std::size_t column) { return row[column].is_null; });
-    const std::size_t count = std::min(child_ranges.size(), get_range_offset(row.size()));
-    for (std::size_t offset = 1; offset < count; ++offset)
-      child_ranges[offset].include_cell(row[kLeadingColumnCount + offset - 1]);
+    const RowSpan cells = row.subspan(kLeadingColumnCount);
+    const std::size_t count = std::min(child_ranges.size() - 1, cells.size());
+    bool has_nulls = count < cells.size();
+    for (std::size_t offset = 0; offset < count; ++offset) {
+      has_nulls |= cells[offset].is_null;
+      child_ranges[offset + 1].include_cell(cells[offset]);
+    }
+    if (has_nulls || static_cast<std::size_t>(std::bit_width(non_null_columns)) > cells.size())
+      include_nulls(row.size(), [&](std::size_t column) { return row[column].is_null; });
   }
 
   // Includes the ranges of child `other_index` of `other`.

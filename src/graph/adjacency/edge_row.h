@@ -66,7 +66,7 @@ constexpr EdgeKey make_first_key(std::int64_t time) { return {kMinCell, kMinCell
 inline constexpr EdgeKey kMinEdgeKey = make_first_key(kNoTime);
 inline constexpr EdgeKey kMaxEdgeKey{kMaxCell, kMaxCell, kMaxCell, kMaxCell};
 
-using EdgeRow = absl::InlinedVector<Cell, 12>;
+using EdgeRow = absl::InlinedVector<Cell, 16>;
 using RowSpan = std::span<const Cell>;
 
 inline Cell get_row_cell(RowSpan row, std::size_t column) {
@@ -79,7 +79,8 @@ inline EdgeKey get_row_key(RowSpan row, std::size_t time_column) {
 }
 // Makes `row` an edge without properties.
 inline void reset_row(const EdgeKey& key, std::size_t column_count, EdgeRow& row) {
-  row.assign(column_count, Cell{});
+  if (row.size() != column_count) row.resize(column_count);
+  std::ranges::fill(row, Cell{});
   row[kEdgeIdColumn] = Cell::make_value(key.id);
   row[kNeighborLowColumn] = Cell::make_value(key.neighbor_low);
   row[kNeighborHighColumn] = Cell::make_value(key.neighbor_high);

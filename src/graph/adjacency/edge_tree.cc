@@ -117,8 +117,9 @@ EdgeTree prefetch_child(EdgeBranch& branch, const EdgeKey& key) {
   return branch.children[index].tree;
 }
 
-EdgeTreeEditor::EdgeTreeEditor(EdgeTree& root, const EdgeKey& key, Arena& arena, UndoLog& log)
-    : root_(root), arena_(arena), log_(log), slot_(&root) {
+void EdgeTreeEditor::seek_block(const EdgeKey& key) {
+  path_.clear();
+  slot_ = &root_;
   while (slot_->is_branch()) {
     EdgeBranch* branch = slot_->get_branch();
     const std::size_t index = branch->find_child(key);
@@ -181,15 +182,16 @@ void EdgeTreeEditor::write_row(const RowWrite& write, RowSpan row, UndoChain und
     return append_block(EdgeBlock::create_block(scratch, 0, 1, arena_));
   }
   for (const Step& step : path_) step.branch->include_row(step.index, row);
+  EncodedRow encoded;
   if (block == nullptr || is_overfull || time_column > block->get_time_column() ||
-      !block->can_encode(row)) {
+      !block->try_encode_row(row, encoded)) {
     const std::size_t split_index = is_append ? index : is_overfull ? row_count / 2 : row_count;
     return rebuild_block(write, row, split_index, undo, history, scratch);
   }
   if (is_insert) {
-    block = EdgeBlock::insert_row(block, index, row, arena_);
+    block = EdgeBlock::insert_row(block, index, encoded, arena_);
   } else {
-    block->encode_row(index, row);
+    block->overwrite_row(index, encoded);
   }
   block->undo = undo;
   replace_block(block);

@@ -108,10 +108,18 @@ struct RowWrite {
 // replace_block; a null tree has no block and supports only write_row and append_block.
 class EdgeTreeEditor {
  public:
-  EdgeTreeEditor(EdgeTree& root, const EdgeKey& key, Arena& arena, UndoLog& log);
+  // Requires a call of seek_block.
+  EdgeTreeEditor(EdgeTree& root, Arena& arena, UndoLog& log)
+      : root_(root), arena_(arena), log_(log), slot_(&root) {}
+  EdgeTreeEditor(EdgeTree& root, const EdgeKey& key, Arena& arena, UndoLog& log)
+      : EdgeTreeEditor(root, arena, log) {
+    seek_block(key);
+  }
+
+  // Moves the editor to the block to which `key` leads, and verifies its checksum.
+  void seek_block(const EdgeKey& key);
 
   EdgeTree get_root() const { return root_; }
-  // The constructor has verified the checksum.
   EdgeBlock* get_block() const { return slot_->get_unverified_block(); }
   // Where the next block's keys begin.
   EdgeKey get_end_key() const;

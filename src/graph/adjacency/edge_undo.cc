@@ -24,60 +24,75 @@ constexpr std::int64_t kMaxTaggedCell = 0xff - kZeroTag;
 // True if a varint would take at least 8 bytes.
 bool is_fixed_size_shorter(std::int64_t value) { return (value < 0 ? ~value : value) >> 48 != 0; }
 
-void write_cell_value(std::int64_t value, const EdgeKey& key, ByteWriter& writer) {
-  if (value >= 0 && value <= kMaxTaggedCell) {
-    writer.write_byte(static_cast<std::uint8_t>(kZeroTag + value));
-  } else if (value == key.time) {
-    writer.write_byte(kKeyTimeTag);
-  } else if (is_fixed_size_shorter(value)) {
-    writer.write_byte(kFixedTag);
-    writer.write_fixed(value);
-  } else {
-    writer.write_byte(kVarintTag);
-    writer.write_signed_varint(value);
-  }
+// The flags, the key, the death and the end tag.
+constexpr std::size_t kMaxFrameBytes = 1 + 2 * kMaxVarintBytes + 12 + sizeof(UndoPosition) + 1;
+constexpr std::size_t kMaxCellBytes = 1 + kMaxVarintBytes;  // Without the bytes of a text.
+
+// The write functions return the end of their output.
+template <typename T>
+char* write_fixed(const T& value, char* output) {
+  std::memcpy(output, &value, sizeof(value));
+  return output + sizeof(value);
+}
+
+char* write_signed_varint(std::int64_t value, char* output) {
+  return encode_varint(encode_zigzag(value), output);
+}
+
+// `value` is not one of those that have a tag of their own.
+char* write_large_cell(std::int64_t value, const EdgeKey& key, char* output) {
+  if (value == key.time) return write_fixed(kKeyTimeTag, output);
+  return is_fixed_size_shorter(value) ? write_fixed(value, write_fixed(kFixedTag, output))
+                                      : write_signed_varint(value, write_fixed(kVarintTag, output));
+}
+
+char* write_key(const EdgeKey& key, std::uint8_t flags, char* output) {
+  const bool is_wide = key.neighbor_low >> 32 != 0;
+  flags |= (key.neighbor_high == 0 ? 0 : kHasNeighborHigh) | (is_wide ? kHasWideNeighborLow : 0) |
+           (key.has_time() ? kHasTime : 0) | (is_fixed_size_shorter(key.id) ? kHasFixedId : 0);
+  output = write_fixed(flags, output);
+  if (key.has_time()) output = write_signed_varint(key.time, output);
+  output = is_fixed_size_shorter(key.id) ? write_fixed(key.id, output)
+                                         : write_signed_varint(key.id, output);
+  output = is_wide ? write_fixed(key.neighbor_low, output)
+                   : write_fixed(static_cast<std::uint32_t>(key.neighbor_low), output);
+  if (key.neighbor_high == 0) return output;
+  return write_fixed(static_cast<std::uint32_t>(key.neighbor_high), output);
 }
 
 }  // namespace
 
-void encode_edge_undo(const EdgeKey& key, RowSpan old_row, UndoPosition death,
-                      const RowLayout& layout, std::string& payload, std::size_t max_text_bytes) {
-  payload.clear();
-  ByteWriter writer(payload);
-  const bool is_wide = key.neighbor_low >> 32 != 0;
-  writer.write_byte((old_row.empty() ? 0 : kHasRow) | (death == kNever ? 0 : kHasDeath) |
-                    (key.neighbor_high == 0 ? 0 : kHasNeighborHigh) |
-                    (is_wide ? kHasWideNeighborLow : 0) | (key.has_time() ? kHasTime : 0) |
-                    (is_fixed_size_shorter(key.id) ? kHasFixedId : 0));
-  if (key.has_time()) writer.write_signed_varint(key.time);
-  if (is_fixed_size_shorter(key.id)) {
-    writer.write_fixed(key.id);
-  } else {
-    writer.write_signed_varint(key.id);
-  }
-  if (is_wide) {
-    writer.write_fixed(key.neighbor_low);
-  } else {
-    writer.write_fixed(static_cast<std::uint32_t>(key.neighbor_low));
-  }
-  if (key.neighbor_high != 0) writer.write_fixed(static_cast<std::uint32_t>(key.neighbor_high));
-  if (old_row.empty()) return;
-  if (death != kNever) writer.write_fixed(death);
+std::string_view encode_edge_undo(const EdgeKey& key, RowSpan old_row, UndoPosition death,
+                                  const RowLayout& layout, std::string& buffer,
+                                  std::size_t max_text_bytes) {
+  // `buffer` never shrinks, so most calls initialize none of it.
+  std::size_t max_size = kMaxFrameBytes + old_row.size() * kMaxCellBytes;
+  if (buffer.size() < max_size) buffer.resize(max_size);
+  char* output = write_key(key, (old_row.empty() ? 0 : kHasRow) | (death == kNever ? 0 : kHasDeath),
+                           buffer.data());
+  if (old_row.empty()) return {buffer.data(), output};
+  if (death != kNever) output = write_fixed(death, output);
   for (std::size_t column = kInsertEpochColumn; column < old_row.size(); ++column) {
-    const Cell& cell = old_row[column];
-    if (cell.is_null) {
-      writer.write_byte(kNullTag);
-    } else if (layout.column_types[column] == ScalarType::kString && is_text_address(cell.value) &&
-               get_cell_text(cell.value).size() <= max_text_bytes) {
-      const std::string_view text = get_cell_text(cell.value);
-      writer.write_byte(kTextTag);
-      writer.write_fixed(static_cast<std::uint32_t>(text.size()));
-      writer.write_raw(text);
+    const auto [value, is_null] = old_row[column];
+    if (is_null) {
+      output = write_fixed(kNullTag, output);
+    } else if (value >= 0 && value <= kMaxTaggedCell) {
+      output = write_fixed(static_cast<std::uint8_t>(kZeroTag + value), output);
+    } else if (layout.column_types[column] == ScalarType::kString && is_text_address(value) &&
+               get_cell_text(value).size() <= max_text_bytes) {
+      const std::string_view text = get_cell_text(value);
+      const std::ptrdiff_t offset = output - buffer.data();
+      max_size += text.size();
+      if (buffer.size() < max_size) buffer.resize(max_size);
+      output = write_fixed(kTextTag, buffer.data() + offset);
+      output = write_fixed(static_cast<std::uint32_t>(text.size()), output);
+      output += text.copy(output, text.size());
     } else {
-      write_cell_value(cell.value, key, writer);
+      output = write_large_cell(value, key, output);
     }
   }
-  writer.write_byte(kEndTag);
+  output = write_fixed(kEndTag, output);
+  return {buffer.data(), output};
 }
 
 EdgeUndoReader::EdgeUndoReader(std::string_view payload)

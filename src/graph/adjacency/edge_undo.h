@@ -13,11 +13,11 @@ namespace epochgraph::graph_internal {
 // retained.
 inline constexpr std::size_t kMaxUndoTextBytes = 16;
 
-// Replaces `payload` with a record. `old_row` is empty if the edge did not exist. `death` is the
-// position of the tombstone that had already deleted `old_row`, or kNever.
-void encode_edge_undo(const EdgeKey& key, RowSpan old_row, UndoPosition death,
-                      const RowLayout& layout, std::string& payload,
-                      std::size_t max_text_bytes = kMaxUndoTextBytes);
+// Returns a record, which is in `buffer`. `old_row` is empty if the edge did not exist. `death` is
+// the position of the tombstone that had already deleted `old_row`, or kNever.
+std::string_view encode_edge_undo(const EdgeKey& key, RowSpan old_row, UndoPosition death,
+                                  const RowLayout& layout, std::string& buffer,
+                                  std::size_t max_text_bytes = kMaxUndoTextBytes);
 
 class EdgeUndoReader {
  public:

@@ -11,16 +11,6 @@ namespace {
 // For such a row, a redundant undo record is cheaper than a walk of the chain.
 constexpr std::size_t kMaxNarrowColumnCount = 16;
 
-// The key of the stored row with the id and the neighbor of `sought`, or else `sought`.
-[[gnu::noinline]] EdgeKey resolve_key(EdgeTree tree, const RowLayout& layout,
-                                      const EdgeKey& sought) {
-  if (layout.time_column == 0 || tree.is_null()) return sought;
-  if (const ListIndex* index = ListIndex::find_index(tree))
-    return index->find_key(tree, sought).value_or(sought);
-  const EdgeKey untimed{sought.id, sought.neighbor_low, sought.neighbor_high};
-  return find_block(tree, untimed).block->find_key(sought).value_or(sought);
-}
-
 }  // namespace
 
 EdgeWriter::RowLookup::RowLookup(Store& store, const NodeRecord& node, AdjacencyList& list,
@@ -28,17 +18,40 @@ EdgeWriter::RowLookup::RowLookup(Store& store, const NodeRecord& node, Adjacency
     : node(node),
       list_id(node, list.get_key()),
       layout(store.layouts[list.get_key().edge_type.value]),
-      key(is_wide_id(sought.id) ? resolve_key(list.tree, layout, sought) : sought),
-      editor(list.tree, key, store.arena, store.log) {
-  const EdgeBlock* block = editor.get_block();
-  if (block == nullptr) return;
-  index = block->find_lower_bound(key);
-  if (!block->has_key_at(index, key)) return;
+      key(sought),
+      editor(list.tree, store.arena, store.log) {
+  if (list.tree.is_null() || !find_row(sought)) return;
+  const EdgeBlock& block = *editor.get_block();
   row.resize(layout.get_column_count());
-  block->decode_row(index, row);
-  if (store.tombstones.has_label(list_id.key.neighbor_label)) {
-    death = store.tombstones.find_death(list_id, *block, index);
+  block.decode_row(index, row);
+  if (store.tombstones.has_label(list_id.key.neighbor_label))
+    death = store.tombstones.find_death(list_id, block, index);
+}
+
+bool EdgeWriter::RowLookup::seek_row(const EdgeKey& sought) {
+  key = sought;
+  editor.seek_block(key);
+  index = editor.get_block()->find_lower_bound(key);
+  return editor.get_block()->has_key_at(index, key);
+}
+
+bool EdgeWriter::RowLookup::find_row(const EdgeKey& sought) {
+  if (layout.time_column == 0 || !is_wide_id(sought.id)) return seek_row(sought);
+  if (const ListIndex* list_index = ListIndex::find_index(editor.get_root())) {
+    return list_index->find_row(sought, [&](const EdgeKey& other) { return seek_row(other); }) ||
+           seek_row(sought);
   }
+  // Without an index, either the list is one block or no key has a time.
+  editor.seek_block({sought.id, sought.neighbor_low, sought.neighbor_high});
+  const EdgeBlock& block = *editor.get_block();
+  if (const std::optional<std::size_t> found = block.find_row(sought)) {
+    index = *found;
+    key = block.get_key(index);
+    return true;
+  }
+  if (editor.get_root().is_branch()) return seek_row(sought);
+  index = block.find_lower_bound(sought);
+  return false;
 }
 
 bool EdgeWriter::RowLookup::is_live(TimestampMs timestamp) const {
@@ -49,7 +62,8 @@ bool EdgeWriter::RowLookup::is_live(TimestampMs timestamp) const {
 }
 
 bool EdgeWriter::merge_row(const NodeRecord& node, AdjacencyList& list, const EdgeKey& key,
-                           const Record& record, TimestampMs timestamp, PropertyMerger* merger) {
+                           const Record& record, TimestampMs timestamp, PropertyMerger* merger,
+                           std::span<const std::uint64_t> text_hashes) {
   const RowLayout& layout = store_.layouts[list.get_key().edge_type.value];
   RowLookup lookup(store_, node, list, add_record_time(key, record, layout));
   const bool is_live = lookup.is_live(timestamp);
@@ -68,10 +82,16 @@ bool EdgeWriter::merge_row(const NodeRecord& node, AdjacencyList& list, const Ed
         get_property_definitions(record, store_.catalog->schema), updates,
         [&](PropertyId property) { return stored.get_value(layout.get_column(property)); });
   }
-  for (const PropertyUpdate& update : updates) {
-    const std::size_t column = layout.get_column(update.property);
-    merged_row_[column] =
-        layout.text_coder->encode_property(column, update.value, get_row_cell(lookup.row, column));
+  const bool has_hashes = merger == nullptr && !text_hashes.empty();
+  const RowSpan old_row = lookup.row;
+  const std::span<Cell> row = merged_row_;
+  TextCoder& coder = *layout.text_coder;
+  for (std::size_t index = 0; index < updates.size(); ++index) {
+    const auto& [property, value] = updates[index];
+    const std::size_t column = layout.get_column(property);
+    const Cell replaced = get_row_cell(old_row, column);
+    row[column] = has_hashes ? coder.encode_property(column, value, text_hashes[index], replaced)
+                             : coder.encode_property(column, value, replaced);
   }
   write_row(list, lookup, merged_row_);
   return is_live;
@@ -133,8 +153,7 @@ void EdgeWriter::move_row(AdjacencyList& list, RowLookup& lookup, std::span<Cell
     EdgeBlock& block = *lookup.editor.get_block();
     block.undo = append_undo(block.undo, lookup.list_id, lookup.key, lookup.row, lookup.death);
     const auto index = static_cast<std::uint8_t>(lookup.index);
-    store_.sliding_windows.record_removals(store_, lookup.node, lookup.list_id, block, {&index, 1});
-    store_.partials.record_removals(store_, lookup.list_id, block, {&index, 1});
+    record_removals(lookup.node, list, block, {&index, 1});
     release_replaced_texts(lookup, row, block.undo);
     detach_rows(lookup.node, list, lookup.editor, {&index, 1});
   }
@@ -165,10 +184,18 @@ bool EdgeWriter::delete_row(const NodeRecord& node, AdjacencyList& list, const E
                             TimestampMs timestamp) {
   RowLookup lookup(store_, node, list, key);
   if (lookup.row.empty()) return false;
+  const RowSpan row = lookup.row;
+  const RowLayout& layout = lookup.layout;
+  for (const std::size_t column : layout.text_columns)
+    layout.text_coder->prefetch_release(column, row[column]);
   EdgeBlock& block = *lookup.editor.get_block();
-  block.undo = append_undo(block.undo, lookup.list_id, lookup.key, lookup.row, lookup.death);
+  const UndoChain undo = append_undo(block.undo, lookup.list_id, lookup.key, row, lookup.death);
+  block.undo = undo;
   const auto index = static_cast<std::uint8_t>(lookup.index);
-  erase_rows(lookup.node, list, lookup.editor, {&index, 1});
+  record_removals(node, list, block, {&index, 1});
+  detach_rows(node, list, lookup.editor, {&index, 1});
+  for (const std::size_t column : layout.text_columns)
+    release_text(layout, column, row[column], undo);
   return lookup.is_live(timestamp);
 }
 
@@ -213,14 +240,15 @@ UndoChain EdgeWriter::append_undo(UndoChain undo, const ListId& list, const Edge
     const bool searches_chain = undo.is_indexed != 0 || old_row.size() > kMaxNarrowColumnCount;
     if (history.has_record(undo, key, searches_chain ? applied_end : undo.head)) return undo;
   }
-  encode_edge_undo(key, old_row, death, store_.layouts[edge_type.value], undo_payload_);
-  undo = history.append_record(undo, key, undo_payload_);
+  undo = history.append_record(
+      undo, key,
+      encode_edge_undo(key, old_row, death, store_.layouts[edge_type.value], undo_buffer_));
   if (!old_row.empty()) undo.has_old_rows = 1;
   return undo;
 }
 
-void EdgeWriter::release_text(const RowLayout& layout, std::size_t column, const Cell& cell,
-                              UndoChain undo) {
+inline void EdgeWriter::release_text(const RowLayout& layout, std::size_t column, const Cell& cell,
+                                     UndoChain undo) {
   if (cell.is_null) return;
   if (undo.head >= store_.log.get_start() && is_text_address(cell.value) &&
       get_cell_text(cell.value).size() > kMaxUndoTextBytes) {
@@ -230,12 +258,18 @@ void EdgeWriter::release_text(const RowLayout& layout, std::size_t column, const
   }
 }
 
+void EdgeWriter::record_removals(const NodeRecord& node, const AdjacencyList& list,
+                                 const EdgeBlock& block, std::span<const std::uint8_t> indexes) {
+  const ListId list_id(node, list.get_key());
+  store_.sliding_windows.record_removals(store_, node, list_id, block, indexes);
+  store_.partials.record_removals(store_, list_id, block, indexes);
+}
+
 void EdgeWriter::erase_rows(const NodeRecord& node, AdjacencyList& list, EdgeTreeEditor& editor,
                             std::span<const std::uint8_t> indexes) {
   EdgeBlock* block = editor.get_block();
   const RowLayout& layout = store_.layouts[list.get_key().edge_type.value];
-  store_.sliding_windows.record_removals(store_, node, {node, list.get_key()}, *block, indexes);
-  store_.partials.record_removals(store_, {node, list.get_key()}, *block, indexes);
+  record_removals(node, list, *block, indexes);
   for (const std::size_t column : layout.text_columns) {
     for (const std::uint8_t index : indexes)
       release_text(layout, column, block->get_cell(index, column), block->undo);

@@ -31,9 +31,11 @@ class EdgeWriter {
   explicit EdgeWriter(Store& store) : store_(store) {}
 
   // Applies upsert_edge `record` of an epoch with `timestamp`. Returns true if the edge was live.
-  // Without `merger`, each update overwrites its property.
+  // Without `merger`, each update overwrites its property. `text_hashes` is empty, or has one
+  // element per update: the hash_string of a string value.
   bool merge_row(const NodeRecord& node, AdjacencyList& list, const EdgeKey& key,
-                 const Record& record, TimestampMs timestamp, PropertyMerger* merger = nullptr);
+                 const Record& record, TimestampMs timestamp, PropertyMerger* merger = nullptr,
+                 std::span<const std::uint64_t> text_hashes = {});
   // The result of the last merge_row. Its text cells belong to that list.
   RowSpan get_merged_row() const { return merged_row_; }
   bool has_live_row(const NodeRecord& node, AdjacencyList& list, const EdgeKey& key,
@@ -60,11 +62,15 @@ class EdgeWriter {
   struct RowLookup {
     RowLookup(Store& store, const NodeRecord& node, AdjacencyList& list, const EdgeKey& sought);
     bool is_live(TimestampMs timestamp) const;
+    // Both set `key`, `editor` and `index`, and return true if that row exists. The first finds a
+    // row with any time.
+    bool find_row(const EdgeKey& sought);
+    bool seek_row(const EdgeKey& sought);
 
     const NodeRecord& node;
     ListId list_id;
     const RowLayout& layout;
-    const EdgeKey key;
+    EdgeKey key;
     EdgeTreeEditor editor;
     std::size_t index = 0;
     EdgeRow row;  // Empty if there is none.
@@ -78,7 +84,10 @@ class EdgeWriter {
   void move_row(AdjacencyList& list, RowLookup& lookup, std::span<Cell> row);
   // Prepares the list's index and totals for the write of `row`.
   void index_row(AdjacencyList& list, RowLookup& lookup, RowSpan row);
-  // As erase_rows, but the text cells stay allocated.
+  // Reports the removal of rows of the editor's block to the caches of aggregates.
+  void record_removals(const NodeRecord& node, const AdjacencyList& list, const EdgeBlock& block,
+                       std::span<const std::uint8_t> indexes);
+  // As erase_rows after record_removals, but the text cells stay allocated.
   void detach_rows(const NodeRecord& node, AdjacencyList& list, EdgeTreeEditor& editor,
                    std::span<const std::uint8_t> indexes);
   void release_replaced_texts(const RowLookup& lookup, RowSpan row, UndoChain undo);
@@ -88,7 +97,7 @@ class EdgeWriter {
   Store& store_;
   EdgeRow merged_row_;
   RowBuffer scratch_rows_;
-  std::string undo_payload_;
+  std::string undo_buffer_;
 };
 
 }  // namespace epochgraph::graph_internal

@@ -5,12 +5,12 @@
 namespace epochgraph::graph_internal {
 namespace {
 
-// A slot that is about to be divided has twice as many, which almost always fit into one block.
+// A slot that is about to be divided has twice as many, which almost always fit into one array.
 constexpr std::uint64_t kEntriesPerSlot = 48;
 constexpr std::size_t kMaxSlotCount = std::size_t{1} << HashedPairSet::kCodeBits;
 
-// Slots are selected by the leading bits of a code, so that each has a range of codes, which a
-// block compresses.
+// Slots are selected by the leading bits of a code, so that each has a range of codes, which an
+// array compresses.
 std::uint32_t reverse_code_bits(std::uint32_t bits) {
   bits = __builtin_bswap32(bits);
   bits = (bits & 0x0f0f0f0f) << 4 | (bits >> 4 & 0x0f0f0f0f);
@@ -38,43 +38,41 @@ void HashedPairSet::load_entries(std::span<const Entry> entries) {
     const auto end = std::find_if(begin, entries.end(), [&](const Entry& entry) {
       return find_slot_index(entry.code) != index;
     });
-    PairSet slot = get_slot(index);
-    slot.load_entries({begin, end});
-    slots_[index] = slot.get_tree();
+    slots_[index].load_entries({begin, end}, storage_);
     begin = end;
   }
 }
 
-void HashedPairSet::change_count(const Entry& entry, std::int64_t difference) {
-  const std::size_t index = find_slot_index(entry.code);
-  PairSet slot = get_slot(index);
-  slot.change_count(entry, difference);
-  slots_[index] = slot.get_tree();
-  entry_count_ += difference;
+bool HashedPairSet::has_entry(const Entry& entry) const {
+  bool is_found = false;
+  visit_values(entry, [&](std::int64_t value) {
+    is_found = value == entry.value;
+    return false;
+  });
+  return is_found;
 }
 
 void HashedPairSet::add_entry(const Entry& entry) {
-  change_count(entry, 1);
-  if (entry_count_ > kEntriesPerSlot * slots_.size() && slots_.size() < kMaxSlotCount) add_slot();
+  slots_[find_slot_index(entry.code)].add_entry(entry, storage_);
+  if (++entry_count_ > kEntriesPerSlot * slots_.size() && slots_.size() < kMaxSlotCount) add_slot();
 }
 
-void HashedPairSet::remove_entry(const Entry& entry) { change_count(entry, -1); }
+void HashedPairSet::remove_entry(const Entry& entry) {
+  slots_[find_slot_index(entry.code)].remove_entry(entry, storage_);
+  --entry_count_;
+}
 
 void HashedPairSet::add_slot() {
   const std::size_t index = slots_.size();
-  PairSet parent = get_slot(get_parent_index(index));
-  slots_.push_back(parent.split_at_code(reverse_code_bits(static_cast<std::uint32_t>(index))));
-  slots_[get_parent_index(index)] = parent.get_tree();
+  const PairSlot upper = slots_[get_parent_index(index)].split_at_code(
+      reverse_code_bits(static_cast<std::uint32_t>(index)), storage_);
+  slots_.push_back(upper);
 }
 
 bool HashedPairSet::try_remove_slot() {
   const std::size_t index = slots_.size() - 1;
-  if (index == 0 || slots_[index].is_branch()) return false;
-  PairSet last = get_slot(index);
-  PairSet parent = get_slot(get_parent_index(index));
-  last.move_entries({0, kMaxCell - 1}, parent);
-  last.sweep_block(kMinEdgeKey, true);
-  slots_[get_parent_index(index)] = parent.get_tree();
+  if (index == 0 || !slots_[index].try_move_entries(slots_[get_parent_index(index)], storage_))
+    return false;
   slots_.pop_back();
   if (slots_.size() < slots_.capacity() / 4) slots_.shrink_to_fit();
   return true;
@@ -87,11 +85,9 @@ EdgeKey HashedPairSet::sweep_block(const EdgeKey& position, bool is_obsolete) {
     return is_sparse && try_remove_slot() ? position : kMaxEdgeKey;
   }
   constexpr std::size_t kPrefetchDistance = 8;
-  slots_[std::min(index + kPrefetchDistance, slots_.size() - 1)].prefetch_root(1);
-  PairSet slot = get_slot(index);
-  EdgeKey next =
-      slot.sweep_block({position.id, position.neighbor_low, position.neighbor_high}, is_obsolete);
-  slots_[index] = slot.get_tree();
+  slots_[std::min(index + kPrefetchDistance, slots_.size() - 1)].prefetch_entries();
+  EdgeKey next = slots_[index].sweep_block(
+      {position.id, position.neighbor_low, position.neighbor_high}, is_obsolete, storage_);
   if (next == kMaxEdgeKey) return make_first_key(position.time + 1);
   next.time = position.time;
   return next;

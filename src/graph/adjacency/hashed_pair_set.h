@@ -1,10 +1,10 @@
-// A PairSet whose codes are hashes. Linear hashing divides it into slots of about one small block,
-// so a lookup reads no branch. A slot is still a tree, so any number of entries may share a code.
+// A PairSet whose codes are hashes. Linear hashing divides it into slots of a few cache lines, so a
+// lookup reads no branch. A slot can become a tree, so any number of entries may share a code.
 #pragma once
 
 #include <absl/container/inlined_vector.h>
 
-#include "graph/adjacency/pair_set.h"
+#include "graph/adjacency/pair_slot.h"
 
 namespace epochgraph::graph_internal {
 
@@ -15,18 +15,22 @@ class HashedPairSet {
   static constexpr int kCodeBits = 24;
 
   // Ownership: `arena` and `log` outlive the set.
-  HashedPairSet(Arena& arena, UndoLog& log) : arena_(&arena), log_(&log) {}
+  HashedPairSet(Arena& arena, UndoLog& log) : storage_{&arena, &log} {}
   // `arena` has absorbed the previous arena.
-  void set_arena(Arena& arena, UndoLog& log) {
-    arena_ = &arena;
-    log_ = &log;
-  }
+  void set_arena(Arena& arena, UndoLog& log) { storage_ = {&arena, &log}; }
 
-  // A read-only view of the entries with `code`, among others. The next update invalidates it.
-  PairSet find_slot(std::int64_t code) const { return get_slot(find_slot_index(code)); }
-  void prefetch_directory(std::int64_t code) const {
-    prefetch_bytes(&slots_[find_slot_index(code)], 1);
+  // See PairSet. These visit only the values of one code.
+  bool visit_values(const Entry& first, PairSlot::Visitor visitor) const {
+    return find_slot(first.code).visit_values(first, visitor, storage_);
   }
+  void visit_values_descending(std::int64_t code, PairSlot::Visitor visitor) const {
+    find_slot(code).visit_values_descending(code, visitor, storage_);
+  }
+  bool has_entry(const Entry& entry) const;
+
+  // For prefetching. The next update invalidates the result.
+  const PairSlot& find_slot(std::int64_t code) const { return slots_[find_slot_index(code)]; }
+  void prefetch_directory(std::int64_t code) const { prefetch_bytes(&find_slot(code), 1); }
 
   // Requires an empty set. `entries` are ordered by code and value.
   void load_entries(std::span<const Entry> entries);
@@ -39,17 +43,14 @@ class HashedPairSet {
 
  private:
   std::size_t find_slot_index(std::int64_t code) const;
-  PairSet get_slot(std::size_t index) const { return {slots_[index], *arena_, *log_}; }
-  void change_count(const Entry& entry, std::int64_t difference);
   // Moves the greater codes of one slot to a new last slot.
   void add_slot();
   // The inverse, unless the last slot has several blocks. Returns true if it is removed.
   bool try_remove_slot();
 
-  absl::InlinedVector<EdgeTree, 4> slots_{EdgeTree()};
+  absl::InlinedVector<PairSlot, 4> slots_{PairSlot()};
   std::uint64_t entry_count_ = 0;
-  Arena* arena_;
-  UndoLog* log_;
+  PairSlot::Storage storage_;
 };
 
 }  // namespace epochgraph::graph_internal

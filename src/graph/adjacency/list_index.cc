@@ -23,7 +23,7 @@ PairSet::Entry make_shared_id_entry(const EdgeKey& key) {
 
 bool visit_times(const HashedPairSet& index, std::int64_t hash,
                  absl::FunctionRef<bool(std::int64_t)> visitor) {
-  return index.find_slot(hash).visit_values({hash, kNoTime}, hash, visitor);
+  return index.visit_values({hash, kNoTime}, visitor);
 }
 
 bool has_many_times(const HashedPairSet& index, std::int64_t hash) {
@@ -85,11 +85,6 @@ template <typename Visitor>
 void visit_keys(EdgeTree tree, Visitor visitor) {
   visit_rows(tree,
              [&](const EdgeBlock& block, std::size_t index) { visitor(block.get_key(index)); });
-}
-
-bool has_key(EdgeTree tree, const EdgeKey& key) {
-  const EdgeBlock& block = *find_block(tree, key).block;
-  return block.has_key_at(block.find_lower_bound(key), key);
 }
 
 void compute_all_totals(EdgeBranch& branch, const TotalsLayout& layout) {
@@ -203,17 +198,16 @@ bool ListIndex::is_foreign(const EdgeKey& key) const {
   return !store_->is_owner(key.get_neighbor(list_key_.neighbor_label));
 }
 
-std::optional<EdgeKey> ListIndex::find_key(EdgeTree tree, EdgeKey key) const {
-  key.time = kNoTime;
-  if (has_untimed_rows_ && has_key(tree, key)) return key;
+bool ListIndex::find_row(EdgeKey key, absl::FunctionRef<bool(const EdgeKey&)> has_row) const {
   const auto lacks_row = [&](std::int64_t time) {
     key.time = time;
-    return !has_key(tree, key);
+    return !has_row(key);
   };
+  if (has_untimed_rows_ && !lacks_row(kNoTime)) return true;
+  if (!visit_times(by_id_, hash_field(key.id), lacks_row)) return true;
+  if (by_shared_id_.is_empty()) return false;
   const std::int64_t shared_code = make_shared_id_entry(key).code;
-  const bool is_absent = visit_times(by_id_, hash_field(key.id), lacks_row) &&
-                         by_shared_id_.visit_values({shared_code, kNoTime}, shared_code, lacks_row);
-  return is_absent ? std::nullopt : std::optional(key);
+  return !by_shared_id_.visit_values({shared_code, kNoTime}, shared_code, lacks_row);
 }
 
 std::optional<ListIndex::Times> ListIndex::find_times(std::optional<std::int64_t> id,
@@ -292,14 +286,13 @@ void ListIndex::add_key(const EdgeKey& key) {
 // `by_id_` and finds that row.
 void ListIndex::remove_id_entry(const EdgeKey& key) {
   const PairSet::Entry entry = make_shared_id_entry(key);
-  by_shared_id_.has_entry(entry) ? by_shared_id_.remove_entry(entry)
-                                 : by_id_.remove_entry(make_id_entry(key));
+  !by_shared_id_.is_empty() && by_shared_id_.has_entry(entry)
+      ? by_shared_id_.remove_entry(entry)
+      : by_id_.remove_entry(make_id_entry(key));
 }
 
 bool ListIndex::has_id_entry(const EdgeKey& key) const {
-  const PairSet::Entry entry = make_id_entry(key);
-  return by_id_.find_slot(entry.code).has_entry(entry) ||
-         by_shared_id_.has_entry(make_shared_id_entry(key));
+  return by_id_.has_entry(make_id_entry(key)) || by_shared_id_.has_entry(make_shared_id_entry(key));
 }
 
 void ListIndex::remove_row(const ListId& list, EdgeTreeEditor& editor, std::size_t index) {

@@ -74,8 +74,9 @@ class ListIndex {
   std::uint64_t get_row_count() const { return row_count_; }
   ListTotals* get_totals() const { return totals_.get(); }
 
-  // The key of the current row with the id and the neighbor of `key`, whose id is wide.
-  std::optional<EdgeKey> find_key(EdgeTree tree, EdgeKey key) const;
+  // Calls `has_row` with the keys that the current row with the id and the neighbor of `key` may
+  // have, until it returns true. Returns whether it has. The id is wide.
+  bool find_row(EdgeKey key, absl::FunctionRef<bool(const EdgeKey&)> has_row) const;
   // The increasing times of all keys with `id` and `neighbor` at an epoch, among others. Nullopt if
   // the index cannot tell, or if they are many.
   std::optional<Times> find_times(std::optional<std::int64_t> id,

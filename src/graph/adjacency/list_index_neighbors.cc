@@ -22,7 +22,7 @@ std::int64_t hash_neighbor(const NodeKey& neighbor) {
 EdgeKey ListIndex::skip_to_neighbor(const NodeKey& neighbor, const EdgeKey& position) const {
   const std::int64_t hash = hash_neighbor(neighbor);
   EdgeKey key = kMaxEdgeKey;
-  by_neighbor_.find_slot(hash).visit_values({hash, position.time}, hash, [&](std::int64_t time) {
+  by_neighbor_.visit_values({hash, position.time}, [&](std::int64_t time) {
     key = std::max(position, make_first_key(time));
     return false;
   });
@@ -61,7 +61,7 @@ std::optional<std::int64_t> ListIndex::find_newest_time(
     return true;
   };
   const std::int64_t hash = hash_neighbor(neighbor);
-  by_neighbor_.find_slot(hash).visit_values_descending(hash, search_rows);
+  by_neighbor_.visit_values_descending(hash, search_rows);
   return newest_time;
 }
 

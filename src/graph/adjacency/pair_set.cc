@@ -120,6 +120,20 @@ EdgeTree PairSet::split_at_code(std::int64_t code) {
   return EdgeTree(EdgeBlock::create_block(rows, index, rows.get_row_count(), *arena_));
 }
 
+std::vector<PairSet::Entry> PairSet::take_few_entries(std::size_t max_count) {
+  if (tree_.is_null() || tree_.is_branch()) return {};
+  const EdgeBlock& block = *tree_.get_block();
+  std::vector<Entry> entries;
+  for (std::size_t index = 0; index < block.get_row_count(); ++index) {
+    const auto count = static_cast<std::size_t>(get_entry_count(block, index));
+    if (count > max_count - entries.size()) return {};
+    const EdgeKey key = block.get_key(index);
+    entries.insert(entries.end(), count, {key.id, key.neighbor_low});
+  }
+  sweep_block(kMinEdgeKey, true);
+  return entries;
+}
+
 bool PairSet::has_entry(const Entry& entry) const {
   bool is_found = false;
   visit_values(entry, entry.code, [&](std::int64_t value) {

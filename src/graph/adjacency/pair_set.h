@@ -30,6 +30,8 @@ class PairSet {
   static void sort_by_code(std::vector<Entry>& entries, int code_bit_count);
 
   EdgeTree get_tree() const { return tree_; }
+  // False while emptied blocks await the sweep.
+  bool is_empty() const { return tree_.is_null(); }
   // Requires an empty set. `entries` are ordered by code and value.
   void load_entries(std::span<const Entry> entries);
   // These free no branch, like every update that the applier makes.
@@ -40,6 +42,8 @@ class PairSet {
   void move_entries(const CellRange& codes, PairSet& target);
   // Removes the entries whose code is at least `code`, and returns their tree.
   EdgeTree split_at_code(std::int64_t code);
+  // If the set is one block with at most `max_count` entries, removes and returns them in order.
+  std::vector<Entry> take_few_entries(std::size_t max_count);
 
   bool has_entry(const Entry& entry) const;
   // Visits the values of the distinct entries from `first` whose code is at most `last_code`, in

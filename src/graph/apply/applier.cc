@@ -1,7 +1,5 @@
 #include "graph/apply/applier.h"
 
-#include <xxhash.h>
-
 #include "base/defect.h"
 #include "model/edge_copy.h"
 
@@ -31,17 +29,15 @@ void add_range_tombstones(Store& store, const Catalog& previous, TimestampMs tim
   }
 }
 
-// Calls `prefetch` for each string property of the edge `record`. Returns false if it has none.
-bool prefetch_strings(const Store& store, const Record& record,
-                      void (StringDictionary::*prefetch)(std::string_view) const) {
+// Calls `visitor(index, dictionary)` for each string update of the edge `record`.
+template <typename Visitor>
+void visit_strings(const Store& store, const Record& record, Visitor visitor) {
   const RowLayout& layout = store.layouts[record.edge_type.value];
-  bool has_strings = false;
-  for (const auto& [property, value] : record.properties) {
-    if (value.type != ScalarType::kString) continue;
-    (layout.text_coder->get_dictionary(layout.get_column(property)).*prefetch)(value.text);
-    has_strings = true;
+  const std::span<const PropertyUpdate> updates = record.properties;
+  for (std::size_t index = 0; index < updates.size(); ++index) {
+    if (updates[index].value.type == ScalarType::kString)
+      visitor(index, layout.text_coder->get_dictionary(layout.get_column(updates[index].property)));
   }
-  return has_strings;
 }
 
 }  // namespace
@@ -105,7 +101,7 @@ std::size_t Applier::count_step_record_bytes(WorkBudget budget) const {
   return byte_count;
 }
 
-bool Applier::apply_step(WorkBudget budget) {
+bool Applier::apply_step(WorkBudget budget, SharedLatch* latch) {
   if (!next_) return true;
   // The partitions of one thread share it, so that it stays in the cache.
   thread_local std::array<DecodedRecord, kWindowSize> window_storage;
@@ -129,6 +125,7 @@ bool Applier::apply_step(WorkBudget budget) {
     while (applied_count < applied_end && window[applied_count % kWindowSize].is_prefetched) {
       apply_record(window[applied_count++ % kWindowSize]);
     }
+    if (latch != nullptr) latch->admit_readers();
   } while (applied_count < decoded_count || (budget_ > 0 && !records_.is_at_end()));
   record_count_ += applied_count;
   if (!records_.is_at_end()) return false;
@@ -194,9 +191,10 @@ void Applier::decode_next_record(DecodedRecord& decoded) {
   }
   const NodeKey to = copy ? copy->to : catalog.make_key(record.target.label, record.target.id);
   const std::int64_t edge_id = encode_edge_id(record.edge_id, catalog);
+  const bool has_splits = !catalog.split_nodes.empty();
   const auto add_half = [&](const NodeKey& node, EdgeDirection direction, const NodeKey& neighbor) {
     if (!store_.is_owner(node)) return;
-    if (!catalog.split_nodes.empty() && !store_.is_maintained_here(node, neighbor)) {
+    if (has_splits && !store_.is_maintained_here(node, neighbor)) {
       if (record.operation != Operation::kUpsertEdge || record.is_conditional) return;
       decoded.node = node;
       decoded.created_endpoint =
@@ -208,7 +206,7 @@ void Applier::decode_next_record(DecodedRecord& decoded) {
                                                 neighbor,
                                                 {record.edge_type, direction, neighbor.label},
                                                 EdgeKey::make_key(edge_id, neighbor),
-                                                store_.hubs.has_fragment(neighbor)};
+                                                has_splits && store_.hubs.has_fragment(neighbor)};
     store_.tombstones.prefetch_filter(neighbor);
     add_target({&store_.get_table(NodeRole::kOwned, node.label), node, half.list,
                 add_record_time(half.key, record, store_.layouts[record.edge_type.value])});
@@ -218,18 +216,31 @@ void Applier::decode_next_record(DecodedRecord& decoded) {
   };
   add_half(from, EdgeDirection::kOutgoing, to);
   add_half(to, EdgeDirection::kIncoming, from);
-  decoded.must_prefetch_dictionary_entries =
-      prefetch_strings(store_, record, &StringDictionary::prefetch_bucket);
-  if (!catalog.split_nodes.empty() && store_.is_placed_here(catalog, from, to)) {
+  hash_strings(decoded);
+  if (has_splits && store_.is_placed_here(catalog, from, to)) {
     store_.hubs.count_update(from);
     store_.hubs.count_update(to);
   }
 }
 
+void Applier::hash_strings(DecodedRecord& decoded) const {
+  const std::span<const PropertyUpdate> updates = decoded.record.properties;
+  decoded.text_hashes.resize(0);
+  visit_strings(store_, decoded.record, [&](std::size_t index, const StringDictionary& dictionary) {
+    if (!std::exchange(decoded.must_prefetch_dictionary_entries, true))
+      decoded.text_hashes.resize(updates.size());
+    dictionary.prefetch_bucket(decoded.text_hashes[index] = hash_string(updates[index].value.text));
+  });
+}
+
 void Applier::advance_prefetches(DecodedRecord& decoded) const {
   if (std::exchange(decoded.is_prefetched, true)) return;
-  if (std::exchange(decoded.must_prefetch_dictionary_entries, false))
-    prefetch_strings(store_, decoded.record, &StringDictionary::prefetch_entry);
+  if (std::exchange(decoded.must_prefetch_dictionary_entries, false)) {
+    visit_strings(store_, decoded.record,
+                  [&](std::size_t index, const StringDictionary& dictionary) {
+                    dictionary.prefetch_first_entry(decoded.text_hashes[index]);
+                  });
+  }
   for (PrefetchTarget& target : decoded.targets) {
     if (target.stage == PrefetchTarget::Stage::kDone) continue;
     advance_prefetch(target);
@@ -253,7 +264,7 @@ void Applier::apply_record(const DecodedRecord& decoded) {
   for (const HalfEdge& half : std::span(decoded.halves).first(decoded.half_count)) {
     add_to_digest(half.node.get_hash() + AdjacencyList::pack_key(half.list));
     if (record.operation == Operation::kUpsertEdge) {
-      upsert_half(record, half, decoded.replaces_edge);
+      upsert_half(decoded, half);
     } else if (half.list.direction == EdgeDirection::kOutgoing ||
                !is_defect_injected(Defect::kSkipReverseEdgeDelete)) {
       delete_half(half);
@@ -285,32 +296,25 @@ void Applier::upsert_owned_node(const Record& record, const NodeKey& key) {
   add_to_digest(updates);
 }
 
-void Applier::upsert_half(const Record& record, const HalfEdge& half, bool replaces_edge) {
-  if (replaces_edge) delete_half(half);
+void Applier::upsert_half(const DecodedRecord& decoded, const HalfEdge& half) {
+  const Record& record = decoded.record;
+  if (decoded.replaces_edge) delete_half(half);
   if (record.is_conditional && !is_half_live(half)) return;
   const bool is_outgoing = half.list.direction == EdgeDirection::kOutgoing;
   NodeRecord* node = ensure_owned_node(half.node, is_outgoing ? record.node.id : record.target.id);
   // The event was validated before the drop, so it has the effect that it would have had then.
   if (dropped_types_[record.edge_type.value]) return;
   PropertyMerger* merger =
-      merged_types_[record.edge_type.value] && !replaces_edge ? &merger_ : nullptr;
+      merged_types_[record.edge_type.value] && !decoded.replaces_edge ? &merger_ : nullptr;
   AdjacencyList& list = store_.ensure_list(NodeRole::kOwned, node, half.list);
-  add_to_digest(
-      edge_writer_.merge_row(*node, list, half.key, record, next_->timestamp, merger) ? 1 : 0);
+  const bool was_live = edge_writer_.merge_row(*node, list, half.key, record, next_->timestamp,
+                                               merger, decoded.text_hashes);
+  add_to_digest(was_live ? 1 : 0);
   count_update(*node, list);
   const RowSpan row = edge_writer_.get_merged_row();
-  const RowLayout& layout = store_.layouts[record.edge_type.value];
-  for (std::size_t column = 0; column < row.size(); ++column) {
-    if (row[column].is_null || column == kInsertEpochColumn) continue;
-    if (merger != nullptr && column >= layout.first_property_column &&
-        get_property_definitions(record, catalog_->schema)[column - layout.first_property_column]
-            .is_dropped) {
-      continue;
-    }
-    const bool is_text = layout.column_types[column] == ScalarType::kString;
-    add_to_digest((is_text ? 0 : static_cast<std::uint64_t>(row[column].value)) + column);
-  }
-  if (!layout.text_columns.empty()) add_to_digest(record.properties);
+  add_row_to_digest(row, record.edge_type, merger != nullptr);
+  if (!store_.layouts[record.edge_type.value].text_columns.empty())
+    add_to_digest(record.properties, decoded.text_hashes);
   charge_work(budget_, static_cast<WorkBudget>(row.size() - kLeadingColumnCount));
   if (half.is_mirrored) edge_writer_.mirror_row(half.node, half.list, row);
 }
@@ -359,13 +363,38 @@ std::vector<HubCandidate> Applier::take_hub_candidates() {
 
 void Applier::add_to_digest(std::uint64_t value) { next_->digest.add_value(value); }
 
-void Applier::add_to_digest(std::span<const PropertyUpdate> updates) {
-  for (const auto& [property, value] : updates) {
-    add_to_digest(std::uint64_t{property.value} << 3 | static_cast<std::uint64_t>(value.type));
-    add_to_digest(value.type == ScalarType::kString
-                      ? XXH3_64bits(value.text.data(), value.text.size())
-                      : static_cast<std::uint64_t>(value.bits));
+void Applier::add_to_digest(std::span<const PropertyUpdate> updates,
+                            std::span<const std::uint64_t> text_hashes) {
+  RecordDigest digest = next_->digest;  // A local copy stays in a register.
+  for (std::size_t index = 0; index < updates.size(); ++index) {
+    const auto& [property, value] = updates[index];
+    digest.add_value(std::uint64_t{property.value} << 3 | static_cast<std::uint64_t>(value.type));
+    if (value.type != ScalarType::kString) {
+      digest.add_value(static_cast<std::uint64_t>(value.bits));
+    } else {
+      digest.add_value(text_hashes.empty() ? hash_string(value.text) : text_hashes[index]);
+    }
   }
+  next_->digest.value = digest.value;
+}
+
+void Applier::add_row_to_digest(RowSpan row, EdgeTypeId edge_type, bool skips_dropped) {
+  const RowLayout& layout = store_.layouts[edge_type.value];
+  const auto is_dropped = [&](std::size_t column) {
+    return column >= layout.first_property_column &&
+           catalog_->schema.get_edge_type(edge_type)
+               .properties[column - layout.first_property_column]
+               .is_dropped;
+  };
+  RecordDigest digest = next_->digest;
+  for (std::size_t column = 0; column < row.size(); ++column) {
+    if (row[column].is_null || column == kInsertEpochColumn ||
+        (skips_dropped && is_dropped(column)))
+      continue;
+    const bool is_text = layout.column_types[column] == ScalarType::kString;
+    digest.add_value((is_text ? 0 : static_cast<std::uint64_t>(row[column].value)) + column);
+  }
+  next_->digest.value = digest.value;
 }
 
 }  // namespace epochgraph::graph_internal

@@ -31,7 +31,8 @@ class Applier {
 
   void begin_epoch(Epoch epoch, TimestampMs timestamp, CatalogPtr catalog, std::string_view records,
                    std::string_view replicated_records);
-  bool apply_step(WorkBudget budget);
+  // Between groups of records, it admits the readers of `latch`, unless that is null.
+  bool apply_step(WorkBudget budget, SharedLatch* latch = nullptr);
 
   // The size of the records that apply_step(budget) would decode, or more.
   std::size_t count_step_record_bytes(WorkBudget budget) const;
@@ -70,6 +71,8 @@ class Applier {
     bool replaces_edge = false;  // The record is an EdgeCopyKind::kReplace.
     std::size_t half_count = 0;
     std::array<HalfEdge, 2> halves;
+    // Empty unless an edge record has a string: then the hash_string of each such update.
+    absl::InlinedVector<std::uint64_t, 16> text_hashes;
     bool is_prefetched = false;
     bool must_prefetch_dictionary_entries = false;
     absl::InlinedVector<PrefetchTarget, 2> targets;
@@ -80,16 +83,21 @@ class Applier {
   void decode_next_record(DecodedRecord& decoded);
   // If the decoded upsert is suppressed, reduces it to its remaining effect and returns true.
   bool suppress_upsert(DecodedRecord& decoded);
+  // Sets DecodedRecord::text_hashes, and starts to prefetch from the dictionaries.
+  void hash_strings(DecodedRecord& decoded) const;
   void advance_prefetches(DecodedRecord& decoded) const;
   void apply_record(const DecodedRecord& decoded);
   void upsert_owned_node(const Record& record, const NodeKey& key);
-  void upsert_half(const Record& record, const HalfEdge& half, bool replaces_edge);
+  void upsert_half(const DecodedRecord& decoded, const HalfEdge& half);
   bool is_half_live(const HalfEdge& half);
   void delete_half(const HalfEdge& half);
   NodeRecord* ensure_owned_node(const NodeKey& key, const Scalar& id);
   void count_update(const NodeRecord& node, const AdjacencyList& list);
   void add_to_digest(std::uint64_t value);
-  void add_to_digest(std::span<const PropertyUpdate> updates);
+  // `text_hashes` is as in DecodedRecord, but may also be empty if there is a string.
+  void add_to_digest(std::span<const PropertyUpdate> updates,
+                     std::span<const std::uint64_t> text_hashes = {});
+  void add_row_to_digest(RowSpan row, EdgeTypeId edge_type, bool skips_dropped);
 
   Store& store_;
   EdgeWriter edge_writer_;

@@ -20,13 +20,9 @@ void visit_indexes(const PrefetchTarget& target, Visitor visitor) {
 
 // Called once the block of the id index is in the cache.
 void find_edge_time(PrefetchTarget& target) {
-  const PairSet::Entry first = ListIndex::make_id_entry(target.edge);
-  target.index->get_id_index()
-      .find_slot(first.code)
-      .visit_values(first, first.code, [&](std::int64_t time) {
-        target.edge.time = time;
-        return false;
-      });
+  const std::int64_t code = ListIndex::make_id_entry(target.edge).code;
+  target.edge.time =
+      target.index->get_id_index().find_slot(code).guess_value(code, false).value_or(kNoTime);
 }
 
 }  // namespace
@@ -85,7 +81,7 @@ void advance_prefetch(PrefetchTarget& target) {
       return;
     case Stage::kIndexBlocks:
       visit_indexes(target, [](const HashedPairSet& set, std::int64_t code) {
-        TreeDescent().start_descent(set.find_slot(code).get_tree());
+        set.find_slot(code).prefetch_entries();
       });
       target.index->prefetch_removal_log();
       target.stage = target.edge.has_time() ? Stage::kTree : Stage::kEdgeTime;

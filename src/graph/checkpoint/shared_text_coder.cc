@@ -33,7 +33,7 @@ StringDictionary::Code SharedTextCoder::find_or_add_code(StringDictionary& dicti
   const auto found = cache.codes.find(absl::string_view(text.data(), text.size()));
   if (found != cache.codes.end()) return found->second;
   const std::scoped_lock lock(target_mutex_);
-  const StringDictionary::Code code = dictionary.find_or_add_code(text);
+  const StringDictionary::Code code = dictionary.find_or_add_code(text, hash_string(text));
   cache.is_dictionary_full = code == StringDictionary::kNoCode;
   if (!cache.is_dictionary_full) {
     dictionary.add_reference(code);

@@ -94,9 +94,8 @@ bool has_index_entries(const ListIndex* index, const EdgeBlock& block, const Row
     }
     if (index == nullptr) continue;
     if (index->get_totals() != nullptr) {
-      const PairSet::Entry entry = ListIndex::make_neighbor_entry(key);
-      if (!has_entry(index->get_neighbor_index().find_slot(entry.code), entry, budget))
-        return false;
+      charge_work(budget, kLookupCost);
+      if (!index->get_neighbor_index().has_entry(ListIndex::make_neighbor_entry(key))) return false;
     }
     if (const WindowIndex* window = index->get_window_index()) {
       const std::optional<PairSet::Entry> entry =

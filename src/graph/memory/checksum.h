@@ -6,7 +6,11 @@
 
 namespace epochgraph::graph_internal {
 
+// Equal on all machines.
 std::uint64_t hash_string(std::string_view text);
+
+// Depends on the CPU, so it is valid only within one process. See journal/design/apply-cost.md.
+std::uint64_t compute_memory_checksum(std::string_view bytes);
 
 // Aborts the process. GRAPH_CHECK would fail only the current query, and the replica would stay in
 // service.

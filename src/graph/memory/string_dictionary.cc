@@ -3,8 +3,6 @@
 #include <algorithm>
 #include <bit>
 
-#include "graph/memory/arena.h"
-
 namespace epochgraph::graph_internal {
 namespace {
 
@@ -17,26 +15,18 @@ constexpr std::size_t kMinBucketsPerEntry = 4;
 StringDictionary::Code StringDictionary::find_code(std::string_view text,
                                                    std::uint64_t hash) const {
   if (buckets_.empty()) return kNoCode;
-  Code code = buckets_[hash & (buckets_.size() - 1)];
-  while (code != kNoCode && (get_hash(code) != hash || get_text(code) != text))
-    code = entries_[code - 1].next_code;
+  Code code = get_bucket(hash);
+  for (; code != kNoCode; code = entries_[code - 1].next_code) {
+    const Entry& entry = entries_[code - 1];
+    // An equal text is intact. For any other, get_text verifies the hash.
+    if (entry.hash == hash && (entry.text == text || get_text(code) == text)) break;
+  }
   return code;
 }
 
-void StringDictionary::prefetch_bucket(std::string_view text) const {
-  if (buckets_.empty() || text.size() > kMaxTextBytes) return;
-  prefetch_bytes(&buckets_[hash_string(text) & (buckets_.size() - 1)], 1);
-}
-
-void StringDictionary::prefetch_entry(std::string_view text) const {
-  if (buckets_.empty() || text.size() > kMaxTextBytes) return;
-  const Code code = buckets_[hash_string(text) & (buckets_.size() - 1)];
-  if (code != kNoCode) prefetch_bytes(&entries_[code - 1], 1);
-}
-
-StringDictionary::Code StringDictionary::find_or_add_code(std::string_view text) {
+StringDictionary::Code StringDictionary::find_or_add_code(std::string_view text,
+                                                          std::uint64_t hash) {
   if (text.size() > kMaxTextBytes) return kNoCode;
-  const std::uint64_t hash = hash_string(text);
   if (const Code code = find_code(text, hash); code != kNoCode) return code;
   const Code code = allocate_code();
   if (code == kNoCode) {

@@ -10,6 +10,7 @@
 #include <vector>
 
 #include "base/check.h"
+#include "graph/memory/arena.h"
 #include "graph/memory/checksum.h"
 #include "graph/memory/undo_log.h"
 
@@ -26,11 +27,17 @@ class StringDictionary {
   explicit StringDictionary(const UndoLog& log) : log_(&log) {}
 
   Code find_code(std::string_view text) const { return find_code(text, hash_string(text)); }
+  // `hash` is the hash_string of the text in all of these.
   // Prefetch the first and the second cache line that find_code reads.
-  void prefetch_bucket(std::string_view text) const;
-  void prefetch_entry(std::string_view text) const;
+  void prefetch_bucket(std::uint64_t hash) const {
+    if (!buckets_.empty()) prefetch_bytes(&get_bucket(hash), 1);
+  }
+  void prefetch_first_entry(std::uint64_t hash) const {
+    if (!buckets_.empty() && get_bucket(hash) != kNoCode) prefetch_entry(get_bucket(hash));
+  }
+  void prefetch_entry(Code code) const { prefetch_bytes(entries_.data() + (code - 1), 1); }
   // Adds no reference. Returns kNoCode if `text` is too long or no code is available.
-  Code find_or_add_code(std::string_view text);
+  Code find_or_add_code(std::string_view text, std::uint64_t hash);
   // True if find_or_add_code cannot have returned kNoCode for `text`.
   bool is_always_coded(std::string_view text) const {
     return !has_overflowed_ && text.size() <= kMaxTextBytes;
@@ -83,6 +90,9 @@ class StringDictionary {
 
   bool is_reusable(const Entry& entry) const {
     return entry.reference_count == 0 && entry.release_position <= log_->get_start();
+  }
+  const std::uint16_t& get_bucket(std::uint64_t hash) const {
+    return buckets_[hash & (buckets_.size() - 1)];
   }
   Code find_code(std::string_view text, std::uint64_t hash) const;
   // Returns a code without a string, or kNoCode.

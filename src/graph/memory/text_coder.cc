@@ -47,9 +47,10 @@ Scalar TextCoder::decode_id(std::int64_t key_id, const Cell& cell, UuidText& buf
   return Scalar::make_string(format_uuid({high, low}, buffer));
 }
 
-Cell TextCoder::encode_text(std::size_t column, std::string_view text, const Cell& replaced) {
+Cell TextCoder::encode_text(std::size_t column, std::string_view text, std::uint64_t hash,
+                            const Cell& replaced) {
   StringDictionary& dictionary = dictionaries_[column];
-  const StringDictionary::Code code = dictionary.find_or_add_code(text);
+  const StringDictionary::Code code = dictionary.find_or_add_code(text, hash);
   if (code == StringDictionary::kNoCode) return allocate_text(text);
   if (replaced.is_null || replaced.value != code) dictionary.add_reference(code);
   return Cell::make_value(code);
@@ -60,12 +61,6 @@ Cell TextCoder::share_text(std::size_t column, const Cell& cell) {
   if (!is_dictionary_code(cell.value)) return share_text_cell(cell, arena_);
   dictionaries_[column].add_reference(cell.value);
   return cell;
-}
-
-void TextCoder::release_text(std::size_t column, const Cell& cell) {
-  if (cell.is_null || is_uuid_half(cell.value)) return;
-  if (!is_dictionary_code(cell.value)) return free_text_cell(cell, arena_);
-  dictionaries_[column].release_reference(cell.value);
 }
 
 std::optional<CellRange> TextCoder::find_code_range(std::size_t column,

@@ -44,8 +44,15 @@ class TextCoder {
   // `value` has any type. The caller must release a text cell, unless it equals `replaced`, which
   // is the same row's previous cell.
   Cell encode_property(std::size_t column, const Scalar& value, const Cell& replaced) {
-    return value.type == ScalarType::kString ? encode_text(column, value.text, replaced)
-                                             : encode_cell(value, arena_);
+    if (value.type != ScalarType::kString) return encode_non_text(value);
+    const bool is_short = value.text.size() <= StringDictionary::kMaxTextBytes;
+    return encode_text(column, value.text, is_short ? hash_string(value.text) : 0, replaced);
+  }
+  // The same, if `text_hash` is the hash_string of a string `value`.
+  Cell encode_property(std::size_t column, const Scalar& value, std::uint64_t text_hash,
+                       const Cell& replaced) {
+    if (value.type != ScalarType::kString) return encode_non_text(value);
+    return encode_text(column, value.text, text_hash, replaced);
   }
   // `cell` is of a string property.
   Scalar decode_text(std::size_t column, const Cell& cell) const {
@@ -57,7 +64,16 @@ class TextCoder {
 
   // Returns a cell with the same string or null, which must be released too.
   Cell share_text(std::size_t column, const Cell& cell);
-  void release_text(std::size_t column, const Cell& cell);
+  void release_text(std::size_t column, const Cell& cell) {
+    if (cell.is_null || is_uuid_half(cell.value)) return;
+    if (!is_dictionary_code(cell.value)) return free_text_cell(cell, arena_);
+    dictionaries_[column].release_reference(cell.value);
+  }
+  // Prefetches what release_text writes.
+  void prefetch_release(std::size_t column, const Cell& cell) const {
+    if (!cell.is_null && is_dictionary_code(cell.value))
+      dictionaries_[column].prefetch_entry(cell.value);
+  }
 
   // The cells of `column` whose strings are in `range`, if comparing cells is exact.
   std::optional<CellRange> find_code_range(std::size_t column, const ValueRange& range) const;
@@ -84,7 +100,11 @@ class TextCoder {
   }
 
  private:
-  Cell encode_text(std::size_t column, std::string_view text, const Cell& replaced);
+  static Cell encode_non_text(const Scalar& value) {
+    return value.is_null() ? Cell{} : Cell::make_value(encode_number(value));
+  }
+  Cell encode_text(std::size_t column, std::string_view text, std::uint64_t hash,
+                   const Cell& replaced);
   Cell allocate_text(std::string_view text);
 
   Arena& arena_;

@@ -19,12 +19,13 @@ RowChange RowChange::make_change(UndoPosition position, bool is_removal, RowSpan
                                  const RowLayout& layout) {
   thread_local std::string buffer;  // Avoids the reallocations of a growing string.
   const EdgeKey key = get_row_key(row, layout.time_column);
-  encode_edge_undo(key, row, kNever, layout, buffer, SIZE_MAX);
-  record_work(10 + compute_byte_cost(buffer.size()));
-  constexpr std::size_t kMaxBufferBytes = 4096;
-  return {{position, key},
-          is_removal,
-          buffer.size() > kMaxBufferBytes ? std::exchange(buffer, {}) : std::string(buffer)};
+  RowChange change{{position, key},
+                   is_removal,
+                   std::string(encode_edge_undo(key, row, kNever, layout, buffer, SIZE_MAX))};
+  record_work(10 + compute_byte_cost(change.encoded_row.size()));
+  constexpr std::size_t kMaxBufferBytes = 16 << 10;
+  if (buffer.size() > kMaxBufferBytes) std::string().swap(buffer);
+  return change;
 }
 
 void RowChange::decode_row(EdgeRow& row) const {
