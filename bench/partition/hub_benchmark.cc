@@ -58,7 +58,7 @@ void run_hub_benchmark(const Snapshot& snapshot) {
     return count_edges(snapshot, {.node = hub, .list = list, .filters = declined});
   });
   time_read("hub's sum over 10 minutes", [&] {
-    EdgeBatch batch{.columns = {{amount, properties[amount.value].type}}, .accepts_totals = true};
+    EdgeBatch batch{.columns = {{amount, properties[amount.value].type}}};
     return count_edges(snapshot,
                        {.node = hub, .list = list, .filters = ten_minutes, .batch = &batch});
   });

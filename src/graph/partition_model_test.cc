@@ -50,7 +50,6 @@ struct Replica {
 struct Coverage {
   std::size_t edge_row_count = 0;
   std::size_t fragment_row_count = 0;
-  std::size_t summed_edge_count = 0;
   std::size_t node_row_count = 0;
   std::size_t declined_scan_count = 0;
   std::size_t declined_cursor_count = 0;
@@ -431,14 +430,13 @@ class ModelCheck {
 
   void check_edge_count(const Snapshot& snapshot, EdgeScan scan, std::size_t expected,
                         std::size_t index) {
-    EdgeBatch batch{.accepts_totals = true};
+    EdgeBatch batch;
     scan.batch = &batch;
     ScanCursor cursor;
     WorkBudget budget = kUnlimitedWork;
     snapshot.scan_edges(scan, cursor, budget,
                         [&](const EdgeView&) { return ++batch.edge_count > 0; });
     check_equal(batch.edge_count, expected, "edge count", index);
-    coverage_.summed_edge_count += batch.summed_edge_count;
   }
 
   // Sometimes the partition's other replica finishes a scan, with an unlimited `budget`.
@@ -572,7 +570,6 @@ TEST(PartitionModelTest, ReadsEqualReferenceGraph) {
   const Coverage coverage = check_seeds(36, false, kMinReplayCount);
   EXPECT_GT(coverage.edge_row_count, 10'000U);
   EXPECT_GT(coverage.fragment_row_count, 1'000U);
-  EXPECT_GT(coverage.summed_edge_count, 1'000U);
   EXPECT_GT(coverage.node_row_count, 10'000U);
   EXPECT_GT(coverage.declined_scan_count, 0U);
   EXPECT_GT(coverage.restart_count, 10U);

@@ -49,26 +49,15 @@ struct PropertyFilter {
   bool excludes_values = false;
 };
 
-// The number and the exact sum of some non-null values. Timestamps have no sum.
-struct ValueTotal {
-  std::uint64_t count = 0;
-  __int128 integer_sum = 0;         // Of ints, or the number of true values.
-  std::vector<double> float_terms;  // Finite. Their exact sum is that of the floats; none for 0.
-};
-
 // Some edges of one list, as their number and the non-null values of some properties.
 struct EdgeBatch {
   struct Column {
     PropertyId property;
     ScalarType type = ScalarType::kNull;  // Not kString.
     std::vector<std::int64_t> values;     // As Scalar::bits.
-    ValueTotal total;                     // Of further values, which are not in `values`.
   };
   std::uint64_t edge_count = 0;
   std::vector<Column> columns;
-  // The caller needs only the count and the sum of each column, so the scan may use Column::total.
-  bool accepts_totals = false;
-  std::uint64_t summed_edge_count = 0;  // The part of `edge_count` that came from totals.
 };
 
 // A list begins with the edges that have no id, a small int id or no time, by (id, neighbor). The

@@ -6,6 +6,7 @@
 #include "graph/adjacency/edge_scanner.h"
 #include "graph/apply/prefetcher.h"
 #include "graph/nodes/node_prefilter.h"
+#include "graph/partials/edge_folder.h"
 #include "graph/partials/folding_scan.h"
 #include "graph/store.h"
 
@@ -251,7 +252,7 @@ void Snapshot::scan_edges(const EdgeScan& scan, ScanCursor& cursor, WorkBudget& 
   const AdjacencyList* list = record != nullptr ? record->find_list(scan.list) : nullptr;
   const bool is_done =
       list == nullptr ||
-      (scan.folder != nullptr && list->tree.is_branch()
+      (scan.folder != nullptr && list->row_count >= scan.folder->min_row_count
            ? scan_with_folder(*store_, *state_, *record, *list, scan,
                               cursor.state != ScanCursor::State::kStart, position, budget, visitor)
            : EdgeScanner(*store_, *state_, *record, scan)

@@ -52,17 +52,17 @@ TEST_P(AggregatePushdownTest, FoldsPropertiesExceptThoseOfMatchedEdges) {
   expect_pushdown(PlannerRule::kEdgeCounting, "min(p.at), max(p.amount), sum(p.fee)");
 }
 
-TEST_P(AggregatePushdownTest, TotalsEqualFoldedBlocks) {
+TEST_P(AggregatePushdownTest, FoldsEqualBatches) {
   for (const std::string_view pattern : kPatterns) {
     const std::string text = fmt::format(
         "{}RETURN count(*), sum(p.fee), avg(CASE WHEN p.declined THEN p.amount END)", pattern);
-    // This one may also read edges to build partial aggregates.
-    const PaymentGraph::Answer first_answer = graph_.run_query(text);
-    const PaymentGraph::Answer answer = graph_.run_query(text);
     const PaymentGraph::Answer expected = graph_.run_without(PlannerRule::kEdgeTotals, text);
-    EXPECT_EQ(first_answer.rows, expected.rows) << text;
-    EXPECT_EQ(answer.rows, expected.rows) << text;
-    EXPECT_LE(answer.count_reads(), expected.count_reads()) << text;
+    for (int count = 0; count < 3; ++count) {
+      const PaymentGraph::Answer answer = graph_.run_query(text);
+      EXPECT_EQ(answer.rows, expected.rows) << text;
+      // The first two may build tiles, which also hold edges outside of the window.
+      EXPECT_LE(answer.count_reads(), (count < 2 ? 3 : 2) * expected.count_reads() / 2) << text;
+    }
   }
 }
 

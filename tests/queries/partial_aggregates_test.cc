@@ -64,6 +64,8 @@ constexpr auto kOtherColumns = std::to_array<std::string_view>({
     "max(p.state)",
     "avg(duration.between(p.at, p.due))",
     "sum(2)",
+    "min(p.ok)",
+    "sum(CASE WHEN p.ok THEN 1 ELSE 0 END)",
     "m.id",
     "p.ok",
     "p.amount % 3, left(p.state, 1)",
@@ -72,6 +74,7 @@ constexpr auto kOtherColumns = std::to_array<std::string_view>({
 struct Answer {
   std::vector<std::string> rows;  // Or the error message.
   std::uint64_t edge_count = 0;
+  WorkBudget work = 0;
 };
 
 // Shop 0 has `edge_count` BUY edges of the last second. An epoch takes a millisecond.
@@ -156,13 +159,15 @@ class ShopGraph {
   Answer run_query(std::string_view text, std::string_view parameters, Epoch epoch, bool is_plain) {
     cluster_->set_disabled_rules(
         PlannerRuleSet().set(static_cast<std::size_t>(PlannerRule::kEdgeCounting), is_plain));
+    const WorkBudget initial_work = thread_charged_work;
     const Result<QueryOutcome> outcome = cluster_->run_query(text, parameters, epoch);
     if (!outcome) {
       EXPECT_EQ(outcome.get_error().code, ErrorCode::kEvaluationError)
           << text << ": " << outcome.get_error().message;
       return {{outcome.get_error().message}};
     }
-    Answer answer{.edge_count = outcome->counters.edge_count};
+    Answer answer{.edge_count = outcome->counters.edge_count,
+                  .work = thread_charged_work - initial_work};
     for (const auto& row : outcome->rows) answer.rows.push_back(cluster_->format_row(row));
     return answer;
   }
@@ -226,13 +231,79 @@ class ShopGraph {
   std::vector<TimestampMs> times_;  // By edge id.
 };
 
-// No list has totals for a minimum, so only partial aggregates can shorten the scan.
+// A random expression of numbers or booleans, some of whose operands are null or raise errors.
+std::string draw_expression(ShopGraph& graph, bool is_bool, int depth) {
+  static constexpr auto kBoolLeaves = std::to_array<std::string_view>(
+      {"p.ok", "p.ok", "p.state = 'done'", "p.state IN ['open', $state]", "p.fee IS NULL",
+       "p.state IS NOT NULL", "p.at < p.due", "p.due > datetime() - duration('PT0.5S')",
+       "p.amount < $limit", "p.ok > false"});
+  static constexpr auto kNumberLeaves = std::to_array<std::string_view>(
+      {"p.amount", "p.amount", "p.fee", "p.fee", "$limit", "3", "0.5", "size(p.state)",
+       "p.amount % 4", "9007199254740992 + p.amount", "9007199254741000.0"});
+  static constexpr auto kBoolForms = std::to_array<std::string_view>(
+      {"B AND B", "B OR B", "B AND B AND B", "B XOR B", "NOT B", "N < N", "N <= N", "N = N",
+       "N <> N", "N > N", "N >= N", "N IS NULL", "coalesce(B, B)", "CASE WHEN B THEN B END"});
+  static constexpr auto kNumberForms = std::to_array<std::string_view>(
+      {"N + N", "N - N", "N * N", "N / N", "N % N", "-N", "abs(N)", "toFloat(N)", "coalesce(N, N)",
+       "CASE WHEN B THEN N ELSE N END", "CASE WHEN B THEN N WHEN B THEN N END",
+       "CASE N WHEN 3 THEN N WHEN N THEN N ELSE 1 END",
+       "CASE p.state WHEN 'open' THEN N ELSE N END",
+       "CASE WHEN p.amount % 4 > 0 THEN N / (p.amount % 4) END", "toInteger(B)"});
+  if (depth == 0 || graph.draw_below(5) == 0)
+    return fmt::format("({})",
+                       is_bool ? graph.draw_text(kBoolLeaves) : graph.draw_text(kNumberLeaves));
+  const std::string form =
+      fmt::format("({})", is_bool ? graph.draw_text(kBoolForms) : graph.draw_text(kNumberForms));
+  std::string text;
+  for (std::size_t index = 0; index < form.size(); ++index) {
+    const bool is_operand = (form[index] == 'B' || form[index] == 'N') &&
+                            std::isalpha(form[index - 1]) == 0 &&
+                            std::isalpha(form[index + 1]) == 0;
+    text +=
+        is_operand ? draw_expression(graph, form[index] == 'B', depth - 1) : form.substr(index, 1);
+  }
+  return text;
+}
+
+// Each text is new, so no list has stored aggregates for it.
+TEST(PartialAggregatesTest, BlocksEqualRowsForRandomExpressions) {
+  int fast_count = 0;
+  int error_count = 0;
+  constexpr int kQueryCount = 150;
+  for (const bool has_extreme_values : {false, true}) {
+    ShopGraph graph({.seed = 2 * std::uint64_t(GTEST_FLAG_GET(random_seed)) + has_extreme_values,
+                     .edge_count = 1500,
+                     .has_string_ids = has_extreme_values,
+                     .has_extreme_values = has_extreme_values});
+    for (int count = 0; count < kQueryCount && !HasFailure(); ++count) {
+      graph.apply_random_events(4);
+      std::string text = fmt::format("{}WHERE p.id <> $edge AND ", kHub);
+      text += draw_expression(graph, true, graph.draw_below(3));
+      text += " RETURN count(*), ";
+      if (count % 4 == 0)
+        text += draw_expression(graph, true, 1) + " AS flag, p.state > 'e' AS late, ";
+      text += graph.draw_text(kFunctions);
+      text += draw_expression(graph, false, 1 + graph.draw_below(3));
+      const std::string parameters = graph.draw_parameters();
+      const Epoch epoch = graph.get_cluster().get_epoch() - std::min(count, graph.draw_below(20));
+      const Answer answer = graph.run_query(text, parameters, epoch, false);
+      const Answer expected = graph.run_query(text, parameters, epoch, true);
+      EXPECT_EQ(answer.rows, expected.rows) << text << parameters;
+      fast_count += 4 * answer.work < 3 * expected.work ? 1 : 0;
+      error_count += expected.work == 0 ? 1 : 0;
+    }
+  }
+  EXPECT_GT(fast_count, kQueryCount / 3);
+  EXPECT_GT(error_count, 0);
+  EXPECT_LT(error_count, kQueryCount);
+}
+
 std::string draw_query(ShopGraph& graph) {
   std::string text(graph.draw_text(kPatterns));
   text += fmt::format("WHERE {}", graph.draw_text(kWindows));
   for (int count = graph.draw_below(3); count > 0; --count)
     text += fmt::format(" AND {}", graph.draw_text(kFilters));
-  text += fmt::format(" RETURN min(p.ok), {}", graph.draw_text(kOtherColumns));
+  text += fmt::format(" RETURN {}", graph.draw_text(kOtherColumns));
   for (int count = 1 + graph.draw_below(2); count > 0; --count) {
     const std::string_view function = graph.draw_text(kFunctions);
     text += fmt::format(", {}({}) AS value{}", function, graph.draw_text(kNumbers), count);
@@ -363,7 +434,7 @@ TEST_P(PartialAggregateCostTest, AbandonedQueriesWarmTheListInShortSteps) {
   int timeout_count = 0;
   for (; timeout_count < 20; ++timeout_count) {
     try {
-      run_query("RETURN stDev(p.amount / 3.0)");
+      run_query("RETURN stDev(atan2(p.amount, p.fee))");
       break;
     } catch (const Timeout&) {
       continue;

@@ -96,6 +96,17 @@ bool is_ordered_before(const Value& left, const Value& right) {
   return (order != 0 ? order : compare_representations(left, right)) < 0;
 }
 
+std::int64_t find_extreme_scalar(bool is_minimum, ScalarType type,
+                                 std::span<const std::int64_t> values) {
+  const auto find_extreme = [&](auto get_key) {
+    return is_minimum ? std::ranges::min(values, {}, get_key)
+                      : std::ranges::max(values, {}, get_key);
+  };
+  if (type != ScalarType::kFloat) return find_extreme(std::identity());
+  return find_extreme(
+      [](std::int64_t bits) { return std::pair(std::bit_cast<double>(bits), bits); });
+}
+
 struct AggregateState::Sum {
   ExactSum numbers;
   std::vector<ExactSum> duration_components;  // Empty, or one per field of DurationValue.
@@ -290,15 +301,7 @@ void AggregateState::add_scalars(ScalarType type, std::span<const std::int64_t> 
   if (values.empty()) return;
   const bool is_sum = !is_distinct_ && (function_ == kSum || function_ == kAvg);
   if (function_ == kMin || function_ == kMax) {
-    const auto find_extreme = [&](auto get_key) {
-      return function_ == kMin ? std::ranges::min(values, {}, get_key)
-                               : std::ranges::max(values, {}, get_key);
-    };
-    const std::int64_t extreme = type == ScalarType::kFloat ? find_extreme([](std::int64_t bits) {
-      return std::pair(std::bit_cast<double>(bits), bits);
-    })
-                                                            : find_extreme(std::identity());
-    add_value(Value::from_scalar({type, extreme, {}}));
+    add_value(Value::from_scalar({type, find_extreme_scalar(function_ == kMin, type, values), {}}));
   } else if (function_ == kCount && !is_distinct_) {
     count_ += std::ssize(values);
   } else if (is_sum && type == ScalarType::kInt) {
@@ -314,6 +317,11 @@ void AggregateState::add_scalars(ScalarType type, std::span<const std::int64_t> 
   } else if (is_statistic(function_) && !is_distinct_ && values.size() > kMaxUnindexedCount) {
     // No plan of a cluster version below 4 calls this for a standard deviation.
     Moments moments;
+    while (type == ScalarType::kInt && !values.empty()) {
+      const std::size_t count = std::min(values.size(), FixedPointSum::kMaxBatchSize);
+      moments.add_numbers(false, values.first(count));
+      values = values.subspan(count);
+    }
     for (const std::int64_t bits : values) {
       const Value value = Value::from_scalar({type, bits, {}});
       value.is_number() && is_finite(value) ? moments.add_number(value, 1) : keep_value(value);

@@ -34,6 +34,10 @@ std::string_view get_function_name(AggregateFunction function);
 // on arrival order.
 bool is_ordered_before(const Value& left, const Value& right);
 
+// The least or the greatest of some values of `type`, given as Scalar::bits. None is NaN.
+std::int64_t find_extreme_scalar(bool is_minimum, ScalarType type,
+                                 std::span<const std::int64_t> values);
+
 struct Moments;
 
 // The sums of the fields of `count` DurationValues.

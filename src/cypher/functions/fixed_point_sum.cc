@@ -22,18 +22,24 @@ struct ScaledInteger {
   int sign;
 };
 
-ScaledInteger split_number(const Value& number) {
-  const std::int64_t bits =
-      number.is_int() ? number.get_int() : std::bit_cast<std::int64_t>(number.get_float());
-  const auto word = static_cast<std::uint64_t>(bits);
-  const int sign = bits < 0 ? -1 : 1;
-  if (number.is_int()) return {bits < 0 ? -word : word, 0, sign};
+ScaledInteger split_integer(std::int64_t value) {
+  const auto word = static_cast<std::uint64_t>(value);
+  return {value < 0 ? -word : word, 0, value < 0 ? -1 : 1};
+}
+
+ScaledInteger split_float(std::int64_t bits) {
   constexpr int kFractionBits = 52;
   constexpr int kExponentBias = 1023;
   constexpr std::uint64_t kLeadingBit = std::uint64_t{1} << kFractionBits;
+  const auto word = static_cast<std::uint64_t>(bits);
   const auto exponent = static_cast<int>(word >> kFractionBits & 0x7ff);
-  return {(word & (kLeadingBit - 1)) | (exponent != 0 ? kLeadingBit : 0),
-          std::max(exponent, 1) - kExponentBias - kFractionBits, sign};
+  return {(word & (kLeadingBit - 1)) | std::uint64_t{exponent != 0} << kFractionBits,
+          std::max(exponent, 1) - kExponentBias - kFractionBits, static_cast<int>(bits >> 63) | 1};
+}
+
+ScaledInteger split_number(const Value& number) {
+  return number.is_int() ? split_integer(number.get_int())
+                         : split_float(std::bit_cast<std::int64_t>(number.get_float()));
 }
 
 }  // namespace
@@ -66,9 +72,58 @@ void FixedPointSum::add_number(const Value& number, int sign) {
 
 void FixedPointSum::add_square(const Value& number, int sign) {
   const ScaledInteger value = split_number(number);
-  const __uint128_t square = __uint128_t{value.magnitude} * value.magnitude;
-  add_scaled(static_cast<std::uint64_t>(square), 2 * value.exponent, sign);
-  add_scaled(static_cast<std::uint64_t>(square >> 64), 2 * value.exponent + 64, sign);
+  add_wide(__uint128_t{value.magnitude} * value.magnitude, 2 * value.exponent, sign);
+}
+
+void FixedPointSum::add_wide(__uint128_t magnitude, int exponent, int sign) {
+  add_scaled(static_cast<std::uint64_t>(magnitude), exponent, sign);
+  add_scaled(static_cast<std::uint64_t>(magnitude >> 64), exponent + 64, sign);
+}
+
+void FixedPointSum::add_numbers(bool is_float, std::span<const std::int64_t> numbers) {
+  __int128 total = 0;
+  int min_exponent = 0;
+  if (is_float) {
+    // Floats of similar magnitude are multiples of one power of two, so they add up as integers.
+    // With 53 bits of a value and 10 of the count, their sum has 125.
+    constexpr int kMaxShift = 62;
+    std::int64_t max_bits = 0;
+    for (const std::int64_t bits : numbers) max_bits = std::max(max_bits, bits & INT64_MAX);
+    min_exponent = split_float(max_bits).exponent - kMaxShift;
+    for (const std::int64_t bits : numbers) {
+      const auto [magnitude, exponent, sign] = split_float(bits);
+      const int shift = exponent - min_exponent;
+      // Zeros are common, and take the same branch as large values.
+      if ((magnitude & static_cast<std::uint64_t>(std::int64_t{shift} >> 63)) != 0) [[unlikely]] {
+        add_scaled(magnitude, exponent, sign);
+      } else {
+        total += __int128{sign * static_cast<std::int64_t>(magnitude)} *
+                 static_cast<std::int64_t>(std::uint64_t{1} << (shift & 63));
+      }
+    }
+  } else {
+    for (const std::int64_t value : numbers) total += value;
+  }
+  if (total == 0) return;
+  auto magnitude = static_cast<__uint128_t>(total < 0 ? -total : total);
+  for (; is_float && (magnitude & 0xff) == 0; magnitude >>= 8) min_exponent += 8;
+  add_wide(magnitude, min_exponent, total < 0 ? -1 : 1);
+}
+
+void FixedPointSum::add_squares(bool is_float, std::span<const std::int64_t> numbers) {
+  __uint128_t low_total = 0;
+  __uint128_t high_total = 0;
+  for (const std::int64_t bits : numbers) {
+    if (is_float) {
+      add_square(Value::make_float(std::bit_cast<double>(bits)), 1);
+      continue;
+    }
+    const auto square = static_cast<__uint128_t>(__int128{bits} * bits);
+    low_total += static_cast<std::uint64_t>(square);
+    high_total += square >> 64;
+  }
+  add_wide(low_total, 0, 1);
+  add_wide(high_total, 64, 1);
 }
 
 void FixedPointSum::merge_sum(const FixedPointSum& other) {

@@ -6,6 +6,7 @@
 #include <absl/container/inlined_vector.h>
 
 #include <cstdint>
+#include <span>
 
 #include "base/bytes.h"
 #include "cypher/value/value.h"
@@ -17,10 +18,14 @@ class Rational;
 class FixedPointSum {
  public:
   using FloatTerms = absl::InlinedVector<double, 8>;
+  static constexpr std::size_t kMaxBatchSize = 1024;
 
   // `number` is an int or a finite float, and `sign` is 1 or -1.
   void add_number(const Value& number, int sign);
   void add_square(const Value& number, int sign);
+  // These add at most kMaxBatchSize ints or finite floats, given as Scalar::bits.
+  void add_numbers(bool is_float, std::span<const std::int64_t> numbers);
+  void add_squares(bool is_float, std::span<const std::int64_t> numbers);
   void merge_sum(const FixedPointSum& other);
 
   Rational to_rational() const;
@@ -34,10 +39,11 @@ class FixedPointSum {
   void decode(ByteReader& reader);
 
  private:
-  static constexpr std::size_t kInlineDigitCount = 4;
+  static constexpr std::size_t kInlineDigitCount = 6;
 
   // Adds sign * magnitude * 2^exponent.
   void add_scaled(std::uint64_t magnitude, int exponent, int sign);
+  void add_wide(__uint128_t magnitude, int exponent, int sign);
   // Returns the digit `index`, which `count` - 1 further digits follow.
   std::uint64_t* ensure_digits(int index, int count);
 
@@ -52,6 +58,12 @@ struct Moments {
     count += sign;
     sum.add_number(number, sign);
     square_sum.add_square(number, sign);
+  }
+  // As FixedPointSum::add_numbers.
+  void add_numbers(bool is_float, std::span<const std::int64_t> numbers) {
+    count += std::ssize(numbers);
+    sum.add_numbers(is_float, numbers);
+    square_sum.add_squares(is_float, numbers);
   }
   void merge_moments(const Moments& other);
   // Rounded once. Requires a positive `count`. NaN if no numbers have these moments.

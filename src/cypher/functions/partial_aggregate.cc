@@ -1,6 +1,7 @@
 #include "cypher/functions/partial_aggregate.h"
 
-#include <cmath>
+#include <algorithm>
+#include <numeric>
 
 namespace epochgraph {
 namespace {
@@ -23,7 +24,7 @@ bool PartialAggregate::supports_function(AggregateFunction function) {
 
 bool PartialAggregate::supports_value(AggregateFunction function, const Value& value) {
   if (function <= kCount || value.is_int()) return true;
-  if (value.is_float()) return std::fabs(value.get_float()) < 0x1p900;
+  if (value.is_float()) return supports_float(value.get_float());
   if (function <= kAvg) return value.is_duration();
   return function <= kMax && value.get_byte_size() == sizeof(Value);
 }
@@ -63,6 +64,25 @@ bool PartialAggregate::update_state(const Value& value, int sign) {
     return count_ == 0 || extreme->occurrence_count > 0;
   }
   return true;
+}
+
+void PartialAggregate::add_scalars(ScalarType type, std::span<const std::int64_t> values) {
+  if (values.empty()) return;
+  count_ += std::ssize(values);
+  const bool is_float = type == ScalarType::kFloat;
+  if (auto* sum = std::get_if<Sum>(&state_)) {
+    if (is_float) {
+      sum->float_sum.add_numbers(true, values);
+      sum->float_count += std::ssize(values);
+    } else {
+      sum->integer_sum += std::accumulate(values.begin(), values.end(), __int128{0});
+    }
+  } else if (auto* moments = std::get_if<MomentsPtr>(&state_)) {
+    (*moments)->add_numbers(is_float, values);
+  } else if (auto* extreme = std::get_if<Extreme>(&state_)) {
+    const std::int64_t bits = find_extreme_scalar(extreme->is_minimum, type, values);
+    extreme->include_value(Value::from_scalar({type, bits, {}}), std::ranges::count(values, bits));
+  }
 }
 
 void PartialAggregate::merge_aggregate(const PartialAggregate& other) {

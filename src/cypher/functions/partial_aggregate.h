@@ -3,6 +3,7 @@
 // error. Threads: unlike an AggregateState, it shares no memory, so it may pass between threads.
 #pragma once
 
+#include <cmath>
 #include <variant>
 
 #include "cypher/functions/aggregates.h"
@@ -15,12 +16,16 @@ class PartialAggregate {
   static bool supports_function(AggregateFunction function);
   // `value` is not null. False if only an AggregateState can aggregate it, or would raise an error.
   static bool supports_value(AggregateFunction function, const Value& value);
+  static bool supports_float(double value) { return std::fabs(value) < 0x1p900; }
 
   // Requires supports_function(function).
   explicit PartialAggregate(AggregateFunction function);
 
   // These two require supports_value.
   void add_value(const Value& value) { update_state(value, 1); }
+  // As add_value for at most FixedPointSum::kMaxBatchSize values, given as Scalar::bits. `type` is
+  // not kString; a count ignores it.
+  void add_scalars(ScalarType type, std::span<const std::int64_t> values);
   // `value` has been added. Returns false, and leaves the state invalid, if it was the only
   // occurrence of the minimum or the maximum.
   bool subtract_value(const Value& value) { return update_state(value, -1); }

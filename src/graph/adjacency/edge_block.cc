@@ -437,6 +437,21 @@ std::size_t EdgeBlock::read_values(std::size_t column, const RowSelection& selec
   return count;
 }
 
+void EdgeBlock::read_cells(std::size_t column, const RowSelection& selection,
+                           std::int64_t* __restrict values, bool* __restrict null_flags) const {
+  const Column descriptor = get_column(column);
+  const char* first_row = get_row_address(0);
+  const std::size_t row_size = row_size_;
+  for (const std::uint8_t index : selection.get_indexes())
+    *values++ = descriptor.read_value(first_row + index * row_size);
+  if (descriptor.null_mode != kSomeNulls) {
+    std::fill_n(null_flags, selection.count, descriptor.null_mode == kAllNulls);
+    return;
+  }
+  for (const std::uint8_t index : selection.get_indexes())
+    *null_flags++ = descriptor.is_null(first_row + index * row_size);
+}
+
 CellRange EdgeBlock::compute_range(std::size_t column) const {
   CellRange range;
   const Column descriptor = get_column(column);

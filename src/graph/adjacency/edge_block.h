@@ -180,6 +180,9 @@ class EdgeBlock {
   // Stores the non-null cells of the selected rows in `values`, and returns their number.
   std::size_t read_values(std::size_t column, const RowSelection& selection,
                           std::span<std::int64_t, kMaxBlockRowCount> values) const;
+  // Stores all cells of the selected rows. The value of a null cell is unspecified.
+  void read_cells(std::size_t column, const RowSelection& selection, std::int64_t* values,
+                  bool* null_flags) const;
   // Calls `visitor(index, value)` for the non-null cells of the first `row_count` rows.
   template <typename Visitor>
   void visit_values(std::size_t column, std::size_t row_count, Visitor visitor) const {

@@ -9,7 +9,6 @@
 #include <vector>
 
 #include "graph/adjacency/edge_tree.h"
-#include "graph/adjacency/totals_layout.h"
 
 namespace epochgraph::graph_internal {
 
@@ -21,11 +20,12 @@ struct EdgeBranch {
   struct Child {
     EdgeKey first_key;  // Meaningless for the first child.
     EdgeTree tree;
+    std::uint64_t row_count = 0;  // Dead rows included. Valid if the list has a NeighborState.
   };
 
   static constexpr std::size_t kNullTrackedColumnCount = 16;
 
-  explicit EdgeBranch(Arena& arena) : children(&arena), ranges(&arena), totals(&arena) {}
+  explicit EdgeBranch(Arena& arena) : children(&arena), ranges(&arena) {}
 
   std::size_t find_child(const EdgeKey& key) const {
     const std::size_t last_index = children.size() - 1;
@@ -116,13 +116,8 @@ struct EdgeBranch {
   // Includes the ranges of child `other_index` of `other`.
   void include_ranges(std::size_t index, const EdgeBranch& other, std::size_t other_index);
 
-  // Elements that the list's TotalsLayout has gained since may be missing.
-  std::span<const std::int64_t> get_totals(std::size_t index) const {
-    return {totals.data() + index * total_count, total_count};
-  }
-  void add_to_totals(std::size_t index, std::span<const std::int64_t> addend);
-  // Sets the totals of a child from its rows, or from the totals of its children.
-  void compute_totals(std::size_t index, const TotalsLayout& layout);
+  // Sets Child::row_count from the child's block, or from the counts of its children.
+  void compute_row_count(std::size_t index);
 
   void insert_child(std::size_t index, const Child& child) {
     // Children are added rarely, so the vectors grow without spare capacity.
@@ -131,9 +126,6 @@ struct EdgeBranch {
     children.insert(children.begin() + static_cast<std::ptrdiff_t>(index), child);
     ranges.insert(ranges.begin() + static_cast<std::ptrdiff_t>(index * range_count), range_count,
                   CellRange{});
-    totals.reserve(totals.size() + total_count);
-    totals.insert(totals.begin() + static_cast<std::ptrdiff_t>(index * total_count), total_count,
-                  0);
   }
 
   void erase_children(std::size_t begin, std::size_t end) {
@@ -141,8 +133,6 @@ struct EdgeBranch {
                    children.begin() + static_cast<std::ptrdiff_t>(end));
     ranges.erase(ranges.begin() + static_cast<std::ptrdiff_t>(begin * range_count),
                  ranges.begin() + static_cast<std::ptrdiff_t>(end * range_count));
-    totals.erase(totals.begin() + static_cast<std::ptrdiff_t>(begin * total_count),
-                 totals.begin() + static_cast<std::ptrdiff_t>(end * total_count));
   }
 
   std::pmr::vector<Child> children;  // At least two.
@@ -150,13 +140,10 @@ struct EdgeBranch {
   std::uint16_t range_count = 0;  // Per child.
   // One bit per column from kLeadingColumnCount: set only if no row below, old or current, is null.
   std::uint16_t non_null_columns = 0xffff;
-  std::uint16_t total_count = 0;  // Per child.
   // The columns beyond `range_count` may have any value. Otherwise they are null in every row.
   bool omits_ranges = false;
   ListIndex* list_index = nullptr;  // Only in a root.
-  std::pmr::vector<std::int64_t>
-      totals;  // Of the current rows, dead or not, if the list has totals.
 };
-static_assert(sizeof(EdgeBranch) - sizeof(EdgeBranch::totals) <= EdgeTree::kBranchBytes);
+static_assert(sizeof(EdgeBranch) <= EdgeTree::kBranchBytes);
 
 }  // namespace epochgraph::graph_internal

@@ -3,8 +3,8 @@
 #include <algorithm>
 
 #include "graph/adjacency/edge_branch.h"
+#include "graph/adjacency/edge_rows.h"
 #include "graph/adjacency/edge_undo.h"
-#include "graph/adjacency/window_totals.h"
 
 namespace epochgraph::graph_internal {
 namespace {
@@ -150,13 +150,7 @@ void EdgeScanner::remove_bounds(std::size_t column) {
   }
 }
 
-bool EdgeScanner::try_add_totals(EdgeTree tree, WorkBudget& budget) const {
-  return scan_.batch != nullptr && scan_.batch->accepts_totals && begin_ == kMinEdgeKey &&
-         end_ == kMaxEdgeKey && text_filters_.empty() &&
-         add_window_totals(store_, state_, list_id_, tree, filters_, *scan_.batch, budget);
-}
-
-bool EdgeScanner::scan_rows(EdgeTree tree, EdgeKey& position, WorkBudget& budget,
+bool EdgeScanner::scan_tree(EdgeTree tree, EdgeKey& position, WorkBudget& budget,
                             EdgeVisitor visitor) {
   const ListIndex* index = ListIndex::find_index(tree);
   if (index == nullptr || begin_ >= end_) return scan_range(tree, position, budget, visitor);
@@ -326,13 +320,45 @@ bool EdgeScanner::scan_block(const EdgeBlock& block, const EdgeKey& end_key, Edg
       block.prefetch_text(filter.get_column(), selection);
     charge_work(budget, 2 * static_cast<WorkBudget>(selection.count));
   }
-  if (is_unchanged && (scan_.batch != nullptr || key_collector_ != nullptr)) {
+  if (is_unchanged && scan_.batch != nullptr) {
     append_to_batch(block, selection, budget);
+    return true;
+  }
+  if (block_visitor_ != nullptr && selection.count >= block_visitor_->min_row_count &&
+      try_visit_block(block, {position, std::min(end_key, end_)}, selection, budget)) {
     return true;
   }
   return is_unchanged ? visit_rows(block, selection.get_indexes(), {}, position, budget, visitor)
                       : visit_changed_block(block, end_key, selection.get_indexes(), position,
                                             budget, visitor);
+}
+
+bool EdgeScanner::try_visit_block(const EdgeBlock& block, const EdgeKeyRange& range,
+                                  const RowSelection& selection, WorkBudget& budget) const {
+  EdgeRows rows{layout_, scan_.list.neighbor_label, block, selection};
+  if (block.undo.head >= state_.end) {
+    EdgeChanges changes;
+    EdgeKeyRange collected = range;
+    collect_changes(store_.log, store_.edge_undo_index, list_id_, block.undo, state_.end, collected,
+                    false, budget, changes);
+    if (collected.end != range.end) return false;
+    std::array<bool, kMaxBlockRowCount> is_changed{};
+    for (const EdgeChange& change : changes) {
+      charge_work(budget, kUndoRecordCost);
+      const std::size_t index = block.find_lower_bound(change.key);
+      if (block.has_key_at(index, change.key)) is_changed[index] = true;
+      EdgeRow cells;
+      if (!read_old_row(change, cells) ||
+          !is_row_accepted({&layout_, rows.neighbor_label, nullptr, 0, cells}, budget)) {
+        continue;
+      }
+      if (rows.old_rows.size() == EdgeRows::kMaxOldRowCount) return false;
+      rows.old_rows.push_back(std::move(cells));
+    }
+    rows.selection.keep_rows([&](std::size_t index) { return !is_changed[index]; });
+  }
+  keep_accepted_rows(block, rows.selection, budget);
+  return rows.get_row_count() == 0 || block_visitor_->try_add_rows(rows, budget);
 }
 
 bool EdgeScanner::visit_changed_block(const EdgeBlock& block, const EdgeKey& end_key,
@@ -379,17 +405,21 @@ inline bool EdgeScanner::is_row_dead(const EdgeBlock& block, std::size_t index) 
   return has_tombstones_ && store_.tombstones.find_death(list_id_, block, index) < state_.end;
 }
 
+bool EdgeScanner::read_old_row(const EdgeChange& change, EdgeRow& cells) const {
+  UndoPosition death = kNever;
+  return EdgeUndoReader(store_.log, change.position).read_old_row(cells, death) &&
+         death >= state_.end &&
+         make_insert_filter(state_.epoch).accepts_cell(cells[kInsertEpochColumn]) &&
+         std::ranges::all_of(filters_, [&](const CellFilter& filter) {
+           return filter.accepts_cell(get_row_cell(cells, filter.column));
+         });
+}
+
 bool EdgeScanner::visit_old_row(const EdgeChange& change, EdgeKey& position, WorkBudget& budget,
                                 EdgeVisitor visitor) const {
   EdgeRow cells;
-  UndoPosition death = kNever;
-  if (!EdgeUndoReader(store_.log, change.position).read_old_row(cells, death)) return true;
-  if (death < state_.end) return true;
-  if (!make_insert_filter(state_.epoch).accepts_cell(cells[kInsertEpochColumn])) return true;
-  for (const CellFilter& filter : filters_) {
-    if (!filter.accepts_cell(get_row_cell(cells, filter.column))) return true;
-  }
-  return visit_row({&layout_, scan_.list.neighbor_label, nullptr, 0, cells}, position, budget,
+  return !read_old_row(change, cells) ||
+         visit_row({&layout_, scan_.list.neighbor_label, nullptr, 0, cells}, position, budget,
                    visitor);
 }
 
@@ -409,8 +439,8 @@ bool EdgeScanner::matches_row(const EdgeRowView& row, WorkBudget& budget) const 
   return std::ranges::all_of(filters_, accepts_row) && is_row_accepted(row, budget);
 }
 
-void EdgeScanner::append_to_batch(const EdgeBlock& block, RowSelection& selection,
-                                  WorkBudget& budget) const {
+void EdgeScanner::keep_accepted_rows(const EdgeBlock& block, RowSelection& selection,
+                                     WorkBudget& budget) const {
   if (is_split_ || !text_filters_.empty()) {
     if (is_split_) charge_work(budget, static_cast<WorkBudget>(selection.count));
     EdgeRowView row{&layout_, scan_.list.neighbor_label, &block};
@@ -419,7 +449,11 @@ void EdgeScanner::append_to_batch(const EdgeBlock& block, RowSelection& selectio
       return is_row_accepted(row, budget);
     });
   }
-  if (key_collector_ != nullptr) return key_collector_->add_rows(block, selection, budget);
+}
+
+void EdgeScanner::append_to_batch(const EdgeBlock& block, RowSelection& selection,
+                                  WorkBudget& budget) const {
+  keep_accepted_rows(block, selection, budget);
   scan_.batch->edge_count += selection.count;
   for (EdgeBatch::Column& column : scan_.batch->columns) {
     charge_work(budget, static_cast<WorkBudget>(selection.count) / 2);

@@ -7,12 +7,13 @@
 #include <absl/container/inlined_vector.h>
 
 #include "graph/adjacency/edge_branch.h"
-#include "graph/distinct/key_collector.h"
 #include "graph/memory/text_filter.h"
 #include "graph/snapshot.h"
 #include "graph/store.h"
 
 namespace epochgraph::graph_internal {
+
+class BlockVisitor;
 
 // A row of `block`, or `cells` if `block` is null.
 struct EdgeRowView {
@@ -49,13 +50,7 @@ class EdgeScanner {
 
   // Visits the rows from `position`, or those below it if the scan is descending, and advances it.
   // Returns true if the scan is complete. It must be the last call on this scanner.
-  bool scan_tree(EdgeTree tree, EdgeKey& position, WorkBudget& budget, EdgeVisitor visitor) {
-    return (tree.is_branch() && position == kMinEdgeKey && try_add_totals(tree, budget)) ||
-           scan_rows(tree, position, budget, visitor);
-  }
-  // The two parts of scan_tree. The first returns true if it has added all rows to the batch.
-  bool try_add_totals(EdgeTree tree, WorkBudget& budget) const;
-  bool scan_rows(EdgeTree tree, EdgeKey& position, WorkBudget& budget, EdgeVisitor visitor);
+  bool scan_tree(EdgeTree tree, EdgeKey& position, WorkBudget& budget, EdgeVisitor visitor);
   // Ends an ascending scan below `key`.
   void set_key_limit(const EdgeKey& key) { key_limit_ = key; }
   std::span<const CellFilter> get_filters() const { return filters_; }
@@ -69,8 +64,8 @@ class EdgeScanner {
   void replace_time_filter(const CellFilter& filter);
   // True if `row` passes the filters and is placed in this partition, whatever its epoch.
   bool matches_row(const EdgeRowView& row, WorkBudget& budget) const;
-  // Makes the scan add the rows of whole blocks to `collector`, instead of visiting them.
-  void set_key_collector(KeyCollector& collector) { key_collector_ = &collector; }
+  // Makes an ascending scan offer the rows of each block to `visitor`, unless they go to its batch.
+  void set_block_visitor(BlockVisitor& visitor) { block_visitor_ = &visitor; }
   // Visits the rows of `block`, whose keys end at `end_key`, from `position`. If the visitor or the
   // budget stops the scan, it returns false and advances `position`.
   bool scan_block(const EdgeBlock& block, const EdgeKey& end_key, EdgeKey& position,
@@ -117,6 +112,15 @@ class EdgeScanner {
   }
   // The block has not changed since the epoch, and `selection` has passed the cell filters.
   void append_to_batch(const EdgeBlock& block, RowSelection& selection, WorkBudget& budget) const;
+  // Applies is_row_accepted to current rows.
+  void keep_accepted_rows(const EdgeBlock& block, RowSelection& selection,
+                          WorkBudget& budget) const;
+  // Returns true if the BlockVisitor has taken the rows of `block` in `range`. `selection` has
+  // passed the cell filters.
+  bool try_visit_block(const EdgeBlock& block, const EdgeKeyRange& range,
+                       const RowSelection& selection, WorkBudget& budget) const;
+  // Returns false unless the row existed at the epoch, and passes the cell filters.
+  bool read_old_row(const EdgeChange& change, EdgeRow& cells) const;
   bool visit_old_row(const EdgeChange& change, EdgeKey& position, WorkBudget& budget,
                      EdgeVisitor visitor) const;
   bool visit_row(const EdgeRowView& row, EdgeKey& position, WorkBudget& budget,
@@ -131,7 +135,7 @@ class EdgeScanner {
   const bool has_tombstones_;
   bool may_match_timed_keys_ = false;
   std::optional<std::int64_t> exact_id_;  // Only with `may_match_timed_keys_`.
-  KeyCollector* key_collector_ = nullptr;
+  BlockVisitor* block_visitor_ = nullptr;
   EdgeKey begin_ = kMinEdgeKey;
   EdgeKey end_ = kMaxEdgeKey;
   std::optional<EdgeKey> key_limit_;

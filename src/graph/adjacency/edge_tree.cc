@@ -100,7 +100,6 @@ void evacuate_branches(EdgeTree& root, const EdgeKey& key, Arena& arena) {
     }
     evacuate_vector(branch->children);
     evacuate_vector(branch->ranges);
-    if (!branch->totals.empty()) evacuate_vector(branch->totals);
     slot = &branch->children[branch->find_child(key)].tree;
   }
 }
@@ -112,8 +111,6 @@ void prefetch_children(const EdgeBranch& branch) {
 EdgeTree prefetch_child(EdgeBranch& branch, const EdgeKey& key) {
   const std::size_t index = branch.find_child(key);
   prefetch_bytes(branch.get_ranges(index).data(), branch.get_ranges(index).size_bytes());
-  if (branch.total_count > 0)
-    prefetch_bytes(branch.get_totals(index).data(), branch.get_totals(index).size_bytes());
   return branch.children[index].tree;
 }
 
@@ -154,8 +151,8 @@ EdgeTree& EdgeTreeEditor::get_slot(std::size_t depth) {
   return depth == 0 ? root_ : path_[depth - 1].branch->children[path_[depth - 1].index].tree;
 }
 
-void EdgeTreeEditor::add_to_totals(std::span<const std::int64_t> addend) {
-  for (const Step& step : path_) step.branch->add_to_totals(step.index, addend);
+void EdgeTreeEditor::add_to_row_counts(int difference) {
+  for (const Step& step : path_) step.branch->children[step.index].row_count += difference;
 }
 
 void EdgeTreeEditor::write_row(const RowWrite& write, RowSpan row, UndoChain undo,
@@ -298,11 +295,8 @@ void EdgeTreeEditor::insert_sibling(std::size_t depth, const EdgeKey& first_key,
   }
   if (is_tree_changed || depth == 0) compute_ranges(branch, parent.index);
   compute_ranges(branch, parent.index + 1);
-  if (const ListIndex* index = ListIndex::find_index(root_);
-      index != nullptr && index->get_totals() != nullptr) {
-    branch.compute_totals(parent.index, index->get_totals()->layout);
-    branch.compute_totals(parent.index + 1, index->get_totals()->layout);
-  }
+  branch.compute_row_count(parent.index);
+  branch.compute_row_count(parent.index + 1);
   for (std::size_t level = 0; level + 1 < depth; ++level) {
     path_[level].branch->include_ranges(path_[level].index, branch, parent.index + 1);
     path_[level].branch->non_null_columns &= branch.non_null_columns;
@@ -315,12 +309,10 @@ void EdgeTreeEditor::insert_sibling(std::size_t depth, const EdgeKey& first_key,
   for (std::size_t index = kSplitIndex; index < kMaxChildCount; ++index) {
     upper_half.insert_child(index - kSplitIndex, branch.children[index]);
     upper_half.include_ranges(index - kSplitIndex, branch, index);
-    upper_half.add_to_totals(index - kSplitIndex, branch.get_totals(index));
   }
   branch.erase_children(kSplitIndex, kMaxChildCount);
   branch.children.shrink_to_fit();
   branch.ranges.shrink_to_fit();
-  branch.totals.shrink_to_fit();
   insert_sibling(depth - 1, upper_half.children[0].first_key, EdgeTree(&upper_half));
 }
 
@@ -418,7 +410,7 @@ void EdgeTreeEditor::merge_block(RowBuffer& scratch, WideningAllowance* allowanc
   merged->undo = undo;
   predecessor = EdgeTree(merged);
   branch->include_ranges(index - 1, *branch, index);
-  branch->add_to_totals(index - 1, branch->get_totals(index));
+  branch->children[index - 1].row_count += branch->children[index].row_count;
   remove_block();
 }
 

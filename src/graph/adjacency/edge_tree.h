@@ -128,8 +128,8 @@ class EdgeTreeEditor {
 
   // `block` has the same rows or fewer.
   void replace_block(EdgeBlock* block) { *slot_ = EdgeTree(block); }
-  // Updates the totals above the block, before the caller changes its rows.
-  void add_to_totals(std::span<const std::int64_t> addend);
+  // Updates the row counts above the block, before the caller changes its rows.
+  void add_to_row_counts(int difference);
   // Writes `row` and sets the block's undo chain. `history` is null if the tree has no undo
   // records.
   void write_row(const RowWrite& write, RowSpan row, UndoChain undo, EdgeHistoryEditor* history,

@@ -280,8 +280,9 @@ void EdgeWriter::erase_rows(const NodeRecord& node, AdjacencyList& list, EdgeTre
 void EdgeWriter::detach_rows(const NodeRecord& node, AdjacencyList& list, EdgeTreeEditor& editor,
                              std::span<const std::uint8_t> indexes) {
   ListIndex* list_index = ListIndex::find_index(list.tree);
-  const bool has_totals = list_index != nullptr && list_index->get_totals() != nullptr;
-  const std::size_t group_size = has_totals ? 1 : indexes.size();
+  const bool has_neighbor_index =
+      list_index != nullptr && list_index->get_neighbor_state() != nullptr;
+  const std::size_t group_size = has_neighbor_index ? 1 : indexes.size();
   for (std::size_t end = indexes.size(); end > 0; end -= group_size) {
     const auto group = indexes.subspan(end - group_size, group_size);
     if (list_index != nullptr) {

@@ -82,7 +82,7 @@ class EdgeWriter {
                  bool is_moved = false);
   // Replaces the row of `lookup`, if there is one, with `row`, whose key has another time.
   void move_row(AdjacencyList& list, RowLookup& lookup, std::span<Cell> row);
-  // Prepares the list's index and totals for the write of `row`.
+  // Prepares the list's index for the write of `row`.
   void index_row(AdjacencyList& list, RowLookup& lookup, RowSpan row);
   // Reports the removal of rows of the editor's block to the caches of aggregates.
   void record_removals(const NodeRecord& node, const AdjacencyList& list, const EdgeBlock& block,

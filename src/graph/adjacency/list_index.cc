@@ -48,8 +48,8 @@ std::vector<std::int64_t> remove_frequent_codes(std::vector<PairSet::Entry>& ent
   return codes;
 }
 
-// Every node delete costs a lookup in each list with totals. Below this length, a scan takes under
-// 0.1 ms.
+// Every node delete costs a lookup in each list with a neighbor index. Below this length, a scan
+// takes under 0.1 ms.
 std::uint64_t get_long_list_length(const RowLayout& layout) {
   const std::size_t block_row_count = get_max_row_count(layout.get_column_count());
   return block_row_count * block_row_count;
@@ -87,11 +87,11 @@ void visit_keys(EdgeTree tree, Visitor visitor) {
              [&](const EdgeBlock& block, std::size_t index) { visitor(block.get_key(index)); });
 }
 
-void compute_all_totals(EdgeBranch& branch, const TotalsLayout& layout) {
+void compute_row_counts(EdgeBranch& branch) {
   for (std::size_t index = 0; index < branch.children.size(); ++index) {
     const EdgeTree child = branch.children[index].tree;
-    if (child.is_branch()) compute_all_totals(*child.get_branch(), layout);
-    branch.compute_totals(index, layout);
+    if (child.is_branch()) compute_row_counts(*child.get_branch());
+    branch.compute_row_count(index);
   }
 }
 
@@ -132,7 +132,7 @@ void ListIndex::index_list(Store& store, const NodeRecord& node, const Adjacency
         index.by_shared_id_.add_entry(make_shared_id_entry(key));
     });
   }
-  if (is_long && is_in_time_order) index.start_totals(list);
+  if (is_long && is_in_time_order) index.start_neighbor_index(list);
   if (needs_window_index) index.start_window_index(list);
 }
 
@@ -146,7 +146,7 @@ void ListIndex::update_length(Store& store, const NodeRecord& node, const Adjace
     return;
   }
   if (index != nullptr && 2 * index->timed_row_count_ >= list.row_count) {
-    if (!index->totals_) index->start_totals(list);
+    if (!index->neighbor_state_) index->start_neighbor_index(list);
   } else if ((index == nullptr || !index->by_time_) && is_unordered(list, layout)) {
     (index != nullptr ? *index : add_index(store, node, list)).start_window_index(list);
   }
@@ -171,14 +171,13 @@ void ListIndex::move_to_store(Store& target) {
     *by_time_ = {PairSet(by_time_->entries.get_tree(), target.arena, target.log),
                  RemovalLog<PairSet::Entry>(kBeforeAll)};
   }
-  if (!totals_) return;
-  totals_->log = TotalsLog(kBeforeAll);
-  if (totals_->repeats) totals_->repeats->reset_start();
+  if (!neighbor_state_) return;
+  if (neighbor_state_->repeats) neighbor_state_->repeats->reset_start();
   queue_purge();
 }
 
 void ListIndex::queue_purge() {
-  totals_->is_purge_queued = true;
+  neighbor_state_->is_purge_queued = true;
   store_->list_indexes.purge_queue.push_front(this);
 }
 
@@ -214,7 +213,8 @@ std::optional<ListIndex::Times> ListIndex::find_times(std::optional<std::int64_t
                                                       const std::optional<NodeKey>& neighbor,
                                                       UndoPosition epoch_end,
                                                       WorkBudget& budget) const {
-  if (!removals_.covers_epoch(epoch_end) || !(id || (neighbor && totals_))) return std::nullopt;
+  if (!removals_.covers_epoch(epoch_end) || !(id || (neighbor && neighbor_state_)))
+    return std::nullopt;
   const EdgeKey key = EdgeKey::make_key(id.value_or(0), neighbor.value_or(NodeKey{}));
   Times times;
   const auto add_time = [&](std::int64_t time) {
@@ -250,10 +250,8 @@ void ListIndex::write_row(EdgeTreeEditor& editor, const EdgeKey& key, RowSpan ol
                  old_row.empty() ? RowChange::kInsert : RowChange::kOverwrite, death);
   if (old_row.empty()) {
     add_key(key);
-  } else {
-    count_row(editor, old_row, true, death);
+    count_row(editor, key, 1);
   }
-  count_row(editor, row, false, kNever);
   const std::size_t column = get_row_layout().time_column;
   if (by_time_) replace_time(key, get_row_cell(old_row, column), row[column]);
 }
@@ -279,7 +277,7 @@ void ListIndex::add_key(const EdgeKey& key) {
   } else if (is_wide_id(key.id)) {
     has_untimed_rows_ = true;
   }
-  if (totals_) by_neighbor_.add_entry(make_neighbor_entry(key));
+  if (neighbor_state_) by_neighbor_.add_entry(make_neighbor_entry(key));
 }
 
 // If this takes the equal entry of another row from `by_shared_id_`, the entry of `key` stays in
@@ -303,41 +301,23 @@ void ListIndex::remove_row(const ListId& list, EdgeTreeEditor& editor, std::size
     --timed_row_count_;
   }
   if (by_time_) replace_time(key, block.get_cell(index, get_row_layout().time_column), {});
-  if (totals_) {
+  if (neighbor_state_) {
     by_neighbor_.remove_entry(make_neighbor_entry(key));
-    EdgeRow row(get_row_layout().get_column_count());
-    block.decode_row(index, row);
     const bool may_be_dead = store_->tombstones.has_label(list_key_.neighbor_label);
     const UndoPosition death =
         may_be_dead ? store_->tombstones.find_death(list, block, index) : kNever;
-    count_row(editor, row, true, death);
+    count_row(editor, key, -1);
     update_repeats(editor.get_root(), key, RowChange::kRemoval, death);
   }
   removals_.append_entry({key.time, hash_field(key.id), hash_field(key.neighbor_low)}, store_->log);
 }
 
-void ListIndex::count_row(EdgeTreeEditor& editor, RowSpan row, bool is_removal,
-                          UndoPosition death) {
-  if (!totals_) return;
-  ListTotals& totals = *totals_;
-  const UndoPosition position = store_->log.advance_clock();
-  if (std::exchange(totals.row_column_count, row.size()) != row.size()) {
-    totals.layout = TotalsLayout(get_row_layout());
-    totals.log = TotalsLog(position);
-  }
-  const TotalsLayout::Cells cells =
-      totals.layout.select_cells([&](std::size_t column) { return row[column]; });
-  TotalWords difference(totals.layout.get_word_count());
-  totals.layout.add_row(cells, is_removal ? -1 : 1, difference);
-  editor.add_to_totals(difference);
-  totals.log.append_change(position, is_removal, death,
-                           std::span(cells).first(totals.layout.get_column_count()));
-  // Reverting more changes than this would cost about as much as a scan.
-  totals.log.trim_changes(store_->log.get_start(), row_count_ / 2);
-  if (is_foreign(get_row_key(row, 0))) {
-    totals.foreign_row_count += is_removal ? -1 : 1;
-    totals.last_foreign_change = position;
-  }
+void ListIndex::count_row(EdgeTreeEditor& editor, const EdgeKey& key, int difference) {
+  if (!neighbor_state_) return;
+  editor.add_to_row_counts(difference);
+  if (!is_foreign(key)) return;
+  neighbor_state_->foreign_row_count += difference;
+  neighbor_state_->last_foreign_change = store_->log.advance_clock();
 }
 
 void ListIndex::start_window_index(const AdjacencyList& list) {
@@ -355,20 +335,18 @@ void ListIndex::start_window_index(const AdjacencyList& list) {
   by_time_->entries.load_entries(entries);
 }
 
-void ListIndex::start_totals(const AdjacencyList& list) {
-  const RowLayout& layout = get_row_layout();
-  totals_ = std::make_unique<ListTotals>(ListTotals{TotalsLayout(layout), layout.get_column_count(),
-                                                    TotalsLog(store_->log.advance_clock())});
+void ListIndex::start_neighbor_index(const AdjacencyList& list) {
+  neighbor_state_ = std::make_unique<NeighborState>();
   std::vector<PairSet::Entry> entries;
   entries.reserve(list.row_count);
   visit_keys(list.tree, [&](const EdgeKey& key) {
     entries.push_back(make_neighbor_entry(key));
-    totals_->foreign_row_count += is_foreign(key) ? 1 : 0;
+    neighbor_state_->foreign_row_count += is_foreign(key) ? 1 : 0;
   });
   PairSet::sort_by_code(entries, kHashBits);
   by_neighbor_.load_entries(std::exchange(entries, {}));
-  compute_all_totals(*list.tree.get_branch(), totals_->layout);
-  totals_->repeats.emplace(list.tree, store_->log.advance_clock());
+  compute_row_counts(*list.tree.get_branch());
+  neighbor_state_->repeats.emplace(list.tree, store_->log.advance_clock());
   queue_purge();
 }
 
@@ -386,9 +364,9 @@ bool ListIndex::sweep_index(ListPosition& position, WorkBudget& budget) {
   }
   removals_.trim_entries(store_->log);
   if (by_time_) by_time_->removals.trim_entries(store_->log);
-  if (totals_) totals_->log.trim_changes(store_->log.get_start(), TotalsLog::kMaxChangeCount);
-  if (totals_ && totals_->repeats) totals_->repeats->trim_changes(store_->epochs.back().timestamp);
-  if (totals_ && !totals_->is_purge_queued) queue_purge();
+  if (neighbor_state_ && neighbor_state_->repeats)
+    neighbor_state_->repeats->trim_changes(store_->epochs.back().timestamp);
+  if (neighbor_state_ && !neighbor_state_->is_purge_queued) queue_purge();
   return true;
 }
 

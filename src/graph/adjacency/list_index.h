@@ -1,5 +1,5 @@
 // The derived data of a list that has several blocks. Rows in time order need an index from edge id
-// to time. If they are very many, the list also gets totals in its branches and an index from
+// to time. If they are very many, the list also gets row counts in its branches and an index from
 // neighbor to time. A very long list of other rows may get a WindowIndex instead. None of this is
 // checkpointed, and no cursor depends on it, so replicas may differ in it. Invariant: a branched
 // list has an index, in its root, if the key of any of its rows has a time.
@@ -15,8 +15,8 @@
 
 #include "graph/adjacency/edge_branch.h"
 #include "graph/adjacency/hashed_pair_set.h"
+#include "graph/adjacency/removal_log.h"
 #include "graph/adjacency/repeat_index.h"
-#include "graph/adjacency/totals_log.h"
 #include "graph/adjacency/window_index.h"
 #include "graph/nodes/tombstone_set.h"
 
@@ -25,10 +25,8 @@ namespace epochgraph::graph_internal {
 struct ListPosition;
 struct Store;
 
-struct ListTotals {
-  TotalsLayout layout;
-  std::size_t row_column_count;  // Of the RowLayout from which `layout` was made.
-  TotalsLog log;
+// Exists while a list has a neighbor index.
+struct NeighborState {
   // Dropped once so many rows share a time that find_newest_time fails.
   std::optional<RepeatIndex> repeats;
   // Rows whose neighbors other partitions own, which a split of the list's node makes invisible.
@@ -72,7 +70,7 @@ class ListIndex {
   const AdjacencyKey& get_list_key() const { return list_key_; }
   const WindowIndex* get_window_index() const { return by_time_.get(); }
   std::uint64_t get_row_count() const { return row_count_; }
-  ListTotals* get_totals() const { return totals_.get(); }
+  NeighborState* get_neighbor_state() const { return neighbor_state_.get(); }
 
   // Calls `has_row` with the keys that the current row with the id and the neighbor of `key` may
   // have, until it returns true. Returns whether it has. The id is wide.
@@ -83,10 +81,10 @@ class ListIndex {
                                   const std::optional<NodeKey>& neighbor, UndoPosition epoch_end,
                                   WorkBudget& budget) const;
   // The first key from `position` whose block may have a current row of `neighbor`, or kMaxEdgeKey.
-  // Requires totals.
+  // Requires a NeighborState.
   EdgeKey skip_to_neighbor(const NodeKey& neighbor, const EdgeKey& position) const;
   // The greatest time in the keys of the current rows of `neighbor` without `excluded_id`, or
-  // kNoTime. Nullopt if finding it would read many blocks. Requires totals.
+  // kNoTime. Nullopt if finding it would read many blocks. Requires a NeighborState.
   std::optional<std::int64_t> find_newest_time(
       EdgeTree tree, const NodeKey& neighbor,
       std::optional<std::int64_t> excluded_id = std::nullopt) const;
@@ -94,7 +92,7 @@ class ListIndex {
   // Called before `row` replaces `old_row`, which is empty for an insert, in the editor's block.
   void write_row(EdgeTreeEditor& editor, const EdgeKey& key, RowSpan old_row, UndoPosition death,
                  RowSpan row);
-  // Called before row `index` of the editor's block is erased. With totals, it must be
+  // Called before row `index` of the editor's block is erased. With a NeighborState, it must be
   // erased before the next call.
   void remove_row(const ListId& list, EdgeTreeEditor& editor, std::size_t index);
 
@@ -113,15 +111,14 @@ class ListIndex {
 
   const RowLayout& get_row_layout() const;
   bool is_foreign(const EdgeKey& key) const;
-  void start_totals(const AdjacencyList& list);
+  void start_neighbor_index(const AdjacencyList& list);
   void queue_purge();
   void start_window_index(const AdjacencyList& list);
   void remove_id_entry(const EdgeKey& key);
   void add_key(const EdgeKey& key);
   void replace_time(const EdgeKey& key, const Cell& old_time, const Cell& time);
-  // Adds a row of the editor's block to the totals, if there are any, or removes it from them.
-  // `death` is as in TotalsLog::append_change.
-  void count_row(EdgeTreeEditor& editor, RowSpan row, bool is_removal, UndoPosition death);
+  // Adds `difference` rows like `key` of the editor's block to the counts of a NeighborState.
+  void count_row(EdgeTreeEditor& editor, const EdgeKey& key, int difference);
   enum class RowChange : std::uint8_t { kInsert, kOverwrite, kRemoval };
   void update_repeats(EdgeTree tree, const EdgeKey& key, RowChange change, UndoPosition death);
 
@@ -130,8 +127,8 @@ class ListIndex {
   // and takes the rows that would make the search for one id in the first long.
   HashedPairSet by_id_;
   PairSet by_shared_id_;
-  HashedPairSet by_neighbor_;  // Of all rows, if there are totals.
-  std::unique_ptr<ListTotals> totals_;
+  HashedPairSet by_neighbor_;  // Of all rows, if there is a NeighborState.
+  std::unique_ptr<NeighborState> neighbor_state_;
   std::unique_ptr<WindowIndex> by_time_;
   RemovalLog<RemovedKey> removals_;  // Of `by_id_` and `by_neighbor_`.
   std::uint64_t row_count_ = 0;      // After the last insert.
@@ -145,7 +142,7 @@ class ListIndex {
 // The indexes of one partition.
 struct ListIndexSet {
   std::list<ListIndex> indexes;
-  // Those with totals, by increasing ListTotals::purged_end.
+  // Those with a neighbor index, by increasing NeighborState::purged_end.
   std::deque<ListIndex*> purge_queue;
 };
 

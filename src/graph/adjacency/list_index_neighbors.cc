@@ -67,12 +67,12 @@ std::optional<std::int64_t> ListIndex::find_newest_time(
 
 void ListIndex::update_repeats(EdgeTree tree, const EdgeKey& key, RowChange change,
                                UndoPosition death) {
-  if (!totals_ || !totals_->repeats || !key.has_time()) return;
+  if (!neighbor_state_ || !neighbor_state_->repeats || !key.has_time()) return;
   if (change == RowChange::kOverwrite && death == kNever) return;
   const NodeKey neighbor = key.get_neighbor(list_key_.neighbor_label);
   const std::optional<std::int64_t> other_time = find_newest_time(tree, neighbor, key.id);
-  if (!other_time) return totals_->repeats.reset();
-  RepeatIndex& repeats = *totals_->repeats;
+  if (!other_time) return neighbor_state_->repeats.reset();
+  RepeatIndex& repeats = *neighbor_state_->repeats;
   const auto [older_time, newer_time] = std::minmax(key.time, *other_time);
   if (older_time != kNoTime) {
     if (change == RowChange::kInsert) repeats.get_times().add_value(older_time);

@@ -51,7 +51,7 @@ struct Sums {
 
 class TimeOrderTest : public testing::Test {
  protected:
-  // With 250 padding properties a block has 8 rows, and a list of 64 has totals.
+  // With 250 padding properties a block has 8 rows, and a list of 64 has a neighbor index.
   void create_replicas(int padding_count, std::uint32_t partition_count = 1) {
     std::string padding;
     for (int index = 0; index < padding_count; ++index)
@@ -174,9 +174,8 @@ class TimeOrderTest : public testing::Test {
     }
     return is_from_index;
   }
-  // Returns true if the result came from totals.
-  bool check_sums(Epoch epoch, const Edges& edges, const Filters& filters) {
-    EdgeBatch batch{.accepts_totals = true};
+  void check_sums(Epoch epoch, const Edges& edges, const Filters& filters) {
+    EdgeBatch batch;
     for (PropertyId property; property.value < kTypes.size(); ++property)
       batch.columns.push_back({property, kTypes[property.value]});
     EdgeScan scan = make_scan(filters);
@@ -196,12 +195,8 @@ class TimeOrderTest : public testing::Test {
     for (const EdgeBatch::Column& column : batch.columns) {
       for (const std::int64_t bits : column.values)
         actual.add_value(column.property.value, {column.type, bits, {}});
-      actual.counts[column.property.value] += column.total.count;
-      actual.sums[column.property.value] += column.total.integer_sum;
-      for (const double term : column.total.float_terms) actual.add_float(term);
     }
     EXPECT_TRUE(actual == sum_edges(select_edges(edges, scan))) << actual.edge_count << " edges";
-    return batch.summed_edge_count > 0;
   }
 
   void write_random_edge(bool is_upsert, bool has_rare_values) {
@@ -223,8 +218,7 @@ class TimeOrderTest : public testing::Test {
     write_edge(Operation::kUpsertEdge, edge, updates);
   }
 
-  // Returns true if a sum came from totals.
-  bool check_random_reads(Epoch epoch, const Edges& edges) {
+  void check_random_reads(Epoch epoch, const Edges& edges) {
     Filters filters;
     const TimestampMs begin = timestamp_ - kTtlMs + 1000 * draw_below(2000);
     if (draw_below(4) > 0)
@@ -248,11 +242,10 @@ class TimeOrderTest : public testing::Test {
     if (draw_below(8) == 0) scan.edge_id.lower = Scalar::make_int(number);
     scan.is_descending = draw_below(2) == 0;
     check_edges(epoch, edges, scan, 1 + draw_below(300));
-    return check_sums(epoch, edges, filters);
+    check_sums(epoch, edges, filters);
   }
 
-  // Returns the number of sums that came from totals.
-  int check_changing_list();
+  void check_changing_list();
 
   void restart_replica(Epoch epoch) {
     replicas_[1] = *load_checkpoint(write_checkpoint(*replicas_[0], epoch));
@@ -269,7 +262,7 @@ class TimeOrderTest : public testing::Test {
   int indexed_distinct_count_ = 0;
 };
 
-TEST_F(TimeOrderTest, WindowsLookupsAndSumsDoNotScanTheList) {
+TEST_F(TimeOrderTest, WindowsAndLookupsDoNotScanTheList) {
   constexpr std::int64_t kDegree = 20'000;
   create_replicas(0);
   const Epoch old_epoch = create_hub(kDegree);
@@ -297,10 +290,8 @@ TEST_F(TimeOrderTest, WindowsLookupsAndSumsDoNotScanTheList) {
       check_edges(epoch, edges, scan);
       EXPECT_LT(work_, 1500);
     }
-    EXPECT_TRUE(check_sums(epoch, edges, {make_window(kStartTime + 5, kStartTime + 19'000)}));
-    EXPECT_LT(work_, kDegree / 8);
-    EXPECT_TRUE(
-        check_sums(epoch, edges, {{kDeclined, ValueRange::make_equal(Scalar::make_bool(true))}}));
+    check_sums(epoch, edges, {make_window(kStartTime + 5, kStartTime + 19'000)});
+    check_sums(epoch, edges, {{kDeclined, ValueRange::make_equal(Scalar::make_bool(true))}});
   }
 }
 
@@ -410,11 +401,12 @@ TEST_F(TimeOrderTest, PurgesDeletedNeighborsBeforeTheSweep) {
   create_hub(4000);
   for (std::int64_t id = 0; id < 600; ++id) delete_neighbor(id);
   const Epoch epoch = commit_epoch();
-  EXPECT_FALSE(check_sums(epoch, edges_, {}));
+  check_sums(epoch, edges_, {});
+  EXPECT_FALSE(check_neighbor_count(epoch, edges_, make_scan({})));
   for (const auto& replica : replicas_) finish_maintenance(*replica);
   EXPECT_EQ(replicas_[0]->get_statistics().tombstone_count, 600U);
   check_sums(epoch, edges_, {});
-  EXPECT_TRUE(check_sums(commit_epoch(), edges_, {}));
+  EXPECT_TRUE(check_neighbor_count(commit_epoch(), edges_, make_scan({})));
 }
 
 TEST_F(TimeOrderTest, DeletesDoNotScanAListWhoseTimesAreEqual) {
@@ -432,7 +424,7 @@ TEST_F(TimeOrderTest, DeletesDoNotScanAListWhoseTimesAreEqual) {
   check_sums(epoch, edges_, {});
 }
 
-TEST_F(TimeOrderTest, SumsSplitHubOnceItsForeignRowsArePurged) {
+TEST_F(TimeOrderTest, CountsNeighborsOfASplitHubOnceItsForeignRowsArePurged) {
   create_replicas(250, 2);
   const Epoch epoch = create_hub(1000);
   Catalog catalog = *catalog_;
@@ -443,13 +435,14 @@ TEST_F(TimeOrderTest, SumsSplitHubOnceItsForeignRowsArePurged) {
            replicas_[0]->get_id();
   });
   const Epoch cutover = commit_epoch();
-  EXPECT_FALSE(check_sums(cutover, edges_, {}));
+  check_sums(cutover, edges_, {});
+  EXPECT_FALSE(check_neighbor_count(cutover, edges_, make_scan({})));
   for (const auto& replica : replicas_) {
     replica->advance_horizon(cutover);
     finish_maintenance(*replica);
   }
   check_sums(cutover, edges_, {});
-  EXPECT_TRUE(check_sums(commit_epoch(), edges_, {}));
+  EXPECT_TRUE(check_neighbor_count(commit_epoch(), edges_, make_scan({})));
 }
 
 TEST_F(TimeOrderTest, ReleasesTheIndexesOfAnExpiredOrDeletedList) {
@@ -517,10 +510,9 @@ TEST_F(TimeOrderTest, ReordersTheIntIdsOfAVersion1Checkpoint) {
 
 // The hub grows and shrinks, so that blocks and branches split, merge and are freed. The replicas
 // differ in their maintenance and restarts.
-int TimeOrderTest::check_changing_list() {
+void TimeOrderTest::check_changing_list() {
   create_replicas(250);
   std::deque<std::pair<Epoch, Edges>> history;
-  int total_count = 0;
   for (int round = 0; round < 400 && !HasFailure(); ++round) {
     SCOPED_TRACE(round);
     timestamp_ += round == 190 ? 3 * kTtlMs : 1000;
@@ -541,20 +533,20 @@ int TimeOrderTest::check_changing_list() {
     }
     for (int read = 0; read < 4; ++read) {
       const auto& [epoch, edges] = history[draw_below(std::ssize(history))];
-      total_count += check_random_reads(epoch, edges) ? 1 : 0;
+      check_random_reads(epoch, edges);
     }
   }
-  return total_count;
 }
 
 TEST_F(TimeOrderTest, ReadsEqualReferenceWithWideIds) {
-  EXPECT_GT(check_changing_list(), 400);
+  check_changing_list();
   EXPECT_GT(indexed_distinct_count_, 400);
 }
 
 TEST_F(TimeOrderTest, ReadsEqualReferenceWithSmallIds) {
   id_bit_count_ = 32;
-  EXPECT_EQ(check_changing_list(), 0);
+  check_changing_list();
+  EXPECT_EQ(indexed_distinct_count_, 0);
 }
 
 TEST_F(TimeOrderTest, NarrowWindowOfSmallRandomIdsDoesNotScanTheList) {

@@ -115,8 +115,6 @@ class WideningTest : public testing::TestWithParam<WideningCase> {
 
 TEST_P(WideningTest, ScatteredUpdatesTakeOnlyTheirCharge) {
   for (const std::int64_t stride : {2003, 101, 103}) {
-    // The totals of a long list in time order gain the new columns once, which is not charged.
-    if (stride > 1000 && GetParam().first_id != 0 && GetParam().list_length == kEdgeCount) continue;
     const std::uint64_t old_bytes = limited_.get_graph_used_bytes();
     const std::uint64_t old_estimate = limited_.estimate_checkpoint_bytes();
     std::uint64_t half_count = 0;

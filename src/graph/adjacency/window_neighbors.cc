@@ -3,7 +3,6 @@
 #include <absl/container/flat_hash_set.h>
 
 #include "graph/adjacency/edge_scanner.h"
-#include "graph/adjacency/window_totals.h"
 
 namespace epochgraph::graph_internal {
 namespace {
@@ -13,14 +12,27 @@ constexpr WorkBudget kMaxWork = 50'000;
 constexpr std::size_t kMaxExceptionCount = 128;
 constexpr WorkBudget kLookupCost = 50;
 
-// The number of current rows of a list with totals whose keys are at least `key`.
+// False if the RepeatIndex of `tree` lacks the epoch, or may have rows that a split places
+// elsewhere.
+bool has_usable_repeats(const EpochState& state, const EdgeScan& scan, EdgeTree tree) {
+  const ListIndex* index = ListIndex::find_index(tree);
+  const NeighborState* neighbors = index != nullptr ? index->get_neighbor_state() : nullptr;
+  if (neighbors == nullptr || !neighbors->repeats || !neighbors->repeats->covers_epoch(state.end))
+    return false;
+  // An edge of a split node is stored with its neighbor, unless that is split too.
+  return !state.catalog->is_split(scan.node) ||
+         (neighbors->foreign_row_count == 0 && neighbors->last_foreign_change < state.end &&
+          !state.catalog->split_nodes.has_label(scan.list.neighbor_label));
+}
+
+// The number of current rows of a list with a NeighborState whose keys are at least `key`.
 std::int64_t count_rows_from(EdgeTree tree, const EdgeKey& key) {
   std::int64_t count = 0;
   while (tree.is_branch()) {
     const EdgeBranch& branch = *tree.get_branch();
     const std::size_t child = branch.find_child(key);
     for (std::size_t index = child + 1; index < branch.children.size(); ++index)
-      count += TotalsLayout::get_row_count(branch.get_totals(index));
+      count += static_cast<std::int64_t>(branch.children[index].row_count);
     tree = branch.children[child].tree;
   }
   const EdgeBlock& block = *tree.get_block();
@@ -40,7 +52,7 @@ class WindowNeighborCount {
         scan_(scan),
         tree_(tree),
         index_(*ListIndex::find_index(tree)),
-        repeats_(*index_.get_totals()->repeats) {}
+        repeats_(*index_.get_neighbor_state()->repeats) {}
 
   WorkBudget get_work() const { return kMaxWork - budget_; }
 
@@ -112,7 +124,7 @@ class WindowNeighborCount {
     }
     record_work(std::ssize(repeats_.find_changes(state_.end)) / 2);
     const TombstoneSet& tombstones = store_.tombstones;
-    for (const Tombstone* tombstone = tombstones.find_next(index_.get_totals()->purged_end);
+    for (const Tombstone* tombstone = tombstones.find_next(index_.get_neighbor_state()->purged_end);
          tombstone != nullptr && tombstone->position < state_.end && is_within_limits();
          tombstone = tombstones.find_next(tombstone->position + 1)) {
       charge_work(budget_, kLookupCost);
@@ -143,9 +155,7 @@ std::optional<std::uint64_t> count_window_neighbors(const Store& store, const Ep
                                                     EdgeTree tree,
                                                     std::span<const EdgeKey> excluded_rows,
                                                     WorkBudget& budget) {
-  const ListTotals* totals = find_placed_totals(state, scan.list, tree);
-  if (totals == nullptr || !totals->repeats || !totals->repeats->covers_epoch(state.end))
-    return std::nullopt;
+  if (!has_usable_repeats(state, scan, tree)) return std::nullopt;
   const std::optional<CellFilter> filter =
       EdgeScanner(store, state, record, scan).find_sole_time_filter();
   if (!filter) return std::nullopt;

@@ -14,7 +14,7 @@ constexpr std::size_t kMaxScanPrefetchBytes = 1024;
 template <typename Visitor>
 void visit_indexes(const PrefetchTarget& target, Visitor visitor) {
   visitor(target.index->get_id_index(), ListIndex::make_id_entry(target.edge).code);
-  if (target.index->get_totals() != nullptr)
+  if (target.index->get_neighbor_state() != nullptr)
     visitor(target.index->get_neighbor_index(), ListIndex::make_neighbor_entry(target.edge).code);
 }
 
@@ -75,8 +75,8 @@ void advance_prefetch(PrefetchTarget& target) {
       visit_indexes(target, [](const HashedPairSet& set, std::int64_t code) {
         set.prefetch_directory(code);
       });
-      if (const ListTotals* totals = target.index->get_totals())
-        prefetch_bytes(totals, sizeof(ListTotals));
+      if (const NeighborState* neighbors = target.index->get_neighbor_state())
+        prefetch_bytes(neighbors, sizeof(NeighborState));
       target.stage = Stage::kIndexBlocks;
       return;
     case Stage::kIndexBlocks:

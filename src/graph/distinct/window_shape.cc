@@ -2,11 +2,28 @@
 
 #include <algorithm>
 
+#include "graph/adjacency/edge_rows.h"
+
 namespace epochgraph::graph_internal {
 namespace {
 
 // Bounds the keys that one call of collect_keys appends.
 constexpr WorkBudget kMaxCollectionWork = 1000;
+
+class BlockKeyCollector final : public BlockVisitor {
+ public:
+  explicit BlockKeyCollector(KeyCollector& collector) : collector_(collector) {}
+
+  bool try_add_rows(EdgeRows& rows, WorkBudget& budget) override {
+    collector_.add_rows(rows.block, rows.selection, budget);
+    for (std::size_t index = rows.selection.count; index < rows.get_row_count(); ++index)
+      collector_.add_row(rows.get_row(index), budget);
+    return true;
+  }
+
+ private:
+  KeyCollector& collector_;
+};
 
 bool is_time_filter(const DistinctRead& read, const PropertyFilter& filter) {
   return read.get_layout().get_column(filter.property) == read.get_layout().time_column;
@@ -27,7 +44,8 @@ bool are_filters_equal(const PropertyFilter& left, const PropertyFilter& right) 
 bool DistinctRead::collect_keys(EdgeScanner& scanner, EdgeKey& position, WorkBudget& budget,
                                 DistinctKeys& keys) const {
   KeyCollector collector(get_layout(), property, condition, state.catalog->id_hash_key, keys);
-  scanner.set_key_collector(collector);
+  BlockKeyCollector block_collector(collector);
+  scanner.set_block_visitor(block_collector);
   const WorkBudget initial_budget = std::clamp<WorkBudget>(budget, 1, kMaxCollectionWork);
   WorkBudget step_budget = initial_budget;
   const bool is_done =

@@ -6,6 +6,7 @@
 #include <string>
 
 #include "graph/adjacency/edge_scanner.h"
+#include "graph/distinct/key_collector.h"
 
 namespace epochgraph::graph_internal {
 

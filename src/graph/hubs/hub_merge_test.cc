@@ -1,6 +1,7 @@
 // The interleavings of a merge that random tests reach rarely, and the costs of split nodes.
 #include <gtest/gtest.h>
 
+#include "graph/distinct/distinct_count.h"
 #include "graph/hubs/edge_page_reader.h"
 #include "graph/test_support.h"
 #include "model/hub_copier.h"
@@ -209,12 +210,15 @@ TEST_F(HubMergeTest, OwnerSkipsStaleAndCopiedRowsAtNoCost) {
   EXPECT_LT(measure_read_work(), 100);
 }
 
-TEST_F(HubMergeTest, ShortFragmentHasTotals) {
+TEST_F(HubMergeTest, ShortFragmentHasAnIndexOfRepeats) {
   for (int number = 0; number < 1000; ++number) append_payment(number, number);
   split_nodes({hub_});
-  EdgeBatch batch{.accepts_totals = true};
-  read_totals(remote_, epoch_, {.node = hub_, .list = kPayments, .batch = &batch});
-  EXPECT_EQ(batch.summed_edge_count, 1000U);
+  DistinctCount count;
+  WorkBudget budget = kUnlimitedWork;
+  partitions_[remote_.value]->get_snapshot(epoch_)->advance_distinct_count({hub_, kPayments}, {},
+                                                                           count, budget);
+  EXPECT_EQ(count.result, 1U);
+  EXPECT_EQ(count.source, DistinctCount::Source::kRepeatIndex);
 }
 
 TEST_F(HubMergeTest, SplitsThousandsOfNodesWithWorkProportionalToTheGraph) {

@@ -16,7 +16,7 @@ struct PathStep {
 using TreePath = absl::InlinedVector<PathStep, 6>;
 using ColumnList = absl::InlinedVector<std::size_t, 8>;  // In increasing order.
 
-// The SchemaPurger clears these columns without updating their ranges and totals.
+// The SchemaPurger clears these columns without updating their ranges.
 ColumnList list_dropped_columns(const EdgeTypeDefinition& type, const RowLayout& layout) {
   ColumnList columns;
   for (PropertyId property; property.value < type.properties.size(); ++property) {
@@ -64,22 +64,11 @@ bool has_valid_ranges(const TreePath& path, const EdgeBlock& block, const RowLay
   return true;
 }
 
-bool has_valid_totals(const TreePath& path, const EdgeBlock& block, const TotalsLayout& layout,
-                      const ColumnList& dropped_columns) {
-  TotalWords expected(layout.get_word_count());
-  layout.add_rows(block, {0, block.get_row_count()}, 1, expected);
+bool has_valid_row_counts(const TreePath& path, const EdgeBlock& block) {
+  std::uint64_t expected = block.get_row_count();
   for (auto step = path.rbegin(); step != path.rend(); ++step) {
-    if (step->branch->total_count > expected.size()) return false;
-    TotalWords stored(expected.size());
-    add_totals(step->branch->get_totals(step->index), stored);
-    for (const std::size_t column : dropped_columns) {
-      layout.erase_column(column, stored);
-      layout.erase_column(column, expected);
-    }
-    if (stored != expected) return false;
-    for (std::size_t child = 0; child < step->branch->children.size(); ++child) {
-      if (child != step->index) add_totals(step->branch->get_totals(child), expected);
-    }
+    if (step->branch->children[step->index].row_count != std::exchange(expected, 0)) return false;
+    for (const EdgeBranch::Child& child : step->branch->children) expected += child.row_count;
   }
   return true;
 }
@@ -93,7 +82,7 @@ bool has_index_entries(const ListIndex* index, const EdgeBlock& block, const Row
       if (index == nullptr || !index->has_id_entry(key)) return false;
     }
     if (index == nullptr) continue;
-    if (index->get_totals() != nullptr) {
+    if (index->get_neighbor_state() != nullptr) {
       charge_work(budget, kLookupCost);
       if (!index->get_neighbor_index().has_entry(ListIndex::make_neighbor_entry(key))) return false;
     }
@@ -179,9 +168,9 @@ Result<std::uint64_t> IndexVerifier::verify_block(const AdjacencyList& list, Wor
   if (!has_valid_keys(path, block)) return make_failure("branch keys");
   if (!has_valid_ranges(path, block, layout, dropped_columns)) return make_failure("value ranges");
   const ListIndex* index = ListIndex::find_index(list.tree);
-  if (index != nullptr && index->get_totals() != nullptr &&
-      !has_valid_totals(path, block, index->get_totals()->layout, dropped_columns)) {
-    return make_failure("totals");
+  if (index != nullptr && index->get_neighbor_state() != nullptr &&
+      !has_valid_row_counts(path, block)) {
+    return make_failure("row counts");
   }
   if (!has_index_entries(index, block, layout, budget)) return make_failure("indexes");
   return std::uint64_t{block.get_row_count()};

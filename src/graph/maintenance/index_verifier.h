@@ -1,7 +1,7 @@
 // Checks the derived structures of a partition against its latest nodes and edges: the property
-// indexes, and the keys, ranges, totals and indexes of long lists. Replicas may differ in these, so
-// the graph hash cannot cover them. A surplus index entry is no error, since readers check entries.
-// Threads: the partition's writer. It changes nothing that readers use.
+// indexes, and the keys, ranges, row counts and indexes of long lists. Replicas may differ in
+// these, so the graph hash cannot cover them. A surplus index entry is no error, since readers
+// check entries. Threads: the partition's writer. It changes nothing that readers use.
 #pragma once
 
 #include <optional>

@@ -24,8 +24,8 @@ constexpr std::string_view kSchema = R"({
 
 class IndexVerifierTest : public testing::Test {
  protected:
-  // Node 0 gets a list that is long enough for totals, or for a window index if its ids are small.
-  // Each id is shared by `edges_per_id` edges.
+  // Node 0 gets a list that is long enough for a neighbor index, or for a window index if its ids
+  // are small. Each id is shared by `edges_per_id` edges.
   void create_hub(std::int64_t first_edge_id, std::int64_t edges_per_id = 1) {
     std::string records;
     const auto append_event = [&](const std::string& event) {
@@ -98,8 +98,8 @@ TEST_F(IndexVerifierTest, AcceptsPurgedPropertiesButStillVerifiesRowCounts) {
   ASSERT_TRUE(purger.has_work({}));
   while (purger.has_work({})) purger.run_step(budget, {});
   EXPECT_EQ(find_damage(), "");
-  ++get_root().totals.front();
-  EXPECT_THAT(find_damage(), HasSubstr("totals"));
+  ++get_root().children.front().row_count;
+  EXPECT_THAT(find_damage(), HasSubstr("row counts"));
 }
 
 TEST_F(IndexVerifierTest, DetectsRetiredEntryOfCurrentValue) {
@@ -127,10 +127,10 @@ TEST_F(IndexVerifierTest, DetectsWrongNullFlag) {
   EXPECT_THAT(find_damage(), HasSubstr("value ranges"));
 }
 
-TEST_F(IndexVerifierTest, DetectsWrongTotal) {
+TEST_F(IndexVerifierTest, DetectsWrongRowCount) {
   create_hub(kWideId);
-  ++get_root().totals.back();
-  EXPECT_THAT(find_damage(), HasSubstr("totals"));
+  ++get_root().children.back().row_count;
+  EXPECT_THAT(find_damage(), HasSubstr("row counts"));
 }
 
 TEST_F(IndexVerifierTest, DetectsDamagedIdIndex) {

@@ -114,7 +114,6 @@ void SchemaPurger::purge_block(const NodeRecord& record, AdjacencyList& list, Wo
         layout.time_column != 0 && has_dropped_time(catalog_->schema.get_edge_type(type));
     for (PropertyId property; property.value < definitions.size(); ++property) {
       const std::size_t column = layout.get_column(property);
-      // The totals of any other dropped column may become wrong, since nothing reads them.
       const bool is_indexed =
           column == layout.time_column && ListIndex::find_index(list.tree) != nullptr;
       if (definitions[property.value].is_dropped && !is_indexed) columns.push_back(column);

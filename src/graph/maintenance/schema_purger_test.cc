@@ -9,7 +9,7 @@
 namespace epochgraph::graph_test {
 namespace {
 
-// With this padding a block has 8 rows, so the hub's list has totals or a window index.
+// With this padding a block has 8 rows, so the hub's list has a neighbor index or a window index.
 constexpr int kPaddingCount = 250;
 constexpr std::size_t kEdgeCount = 300;
 constexpr std::uint64_t kNeighborCount = 50;

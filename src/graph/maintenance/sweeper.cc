@@ -154,7 +154,7 @@ bool Sweeper::sweep_list_indexes(WorkBudget& budget) {
     if (!index->is_obsolete()) {
       ++index;
     } else {
-      if (index->get_totals() != nullptr) std::erase(purge_queue, &*index);
+      if (index->get_neighbor_state() != nullptr) std::erase(purge_queue, &*index);
       index = indexes.erase(index);
     }
   }

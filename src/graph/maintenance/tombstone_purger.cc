@@ -10,32 +10,32 @@ constexpr int kMaxUnchangedBlockCount = 128;
 // Returns false if the budget ran out first.
 bool purge_list(Store& store, const ListIndex& index, NodeRecord& record, WorkBudget& budget,
                 BlockPurger purge_block) {
-  ListTotals& totals = *index.get_totals();
+  NeighborState& state = *index.get_neighbor_state();
   AdjacencyList& list = *record.find_list(index.get_list_key());
-  while (const Tombstone* tombstone = store.tombstones.find_next(totals.purged_end)) {
+  while (const Tombstone* tombstone = store.tombstones.find_next(state.purged_end)) {
     if (budget <= 0) return false;
     // A sweep may have dropped the tombstone to which `purge_position` belongs.
-    if (std::exchange(totals.purged_end, tombstone->position) != tombstone->position)
-      totals.purge_position = kMinEdgeKey;
+    if (std::exchange(state.purged_end, tombstone->position) != tombstone->position)
+      state.purge_position = kMinEdgeKey;
     const bool has_label = tombstone->key.label == list.get_key().neighbor_label;
     charge_work(budget, has_label ? kLookupCost : 2);
     const EdgeKey key =
-        has_label ? index.skip_to_neighbor(tombstone->key, totals.purge_position) : kMaxEdgeKey;
+        has_label ? index.skip_to_neighbor(tombstone->key, state.purge_position) : kMaxEdgeKey;
     if (key == kMaxEdgeKey) {
-      totals.purged_end = tombstone->position + 1;
-      totals.purge_position = kMinEdgeKey;
-      totals.unchanged_block_count = 0;
+      state.purged_end = tombstone->position + 1;
+      state.purge_position = kMinEdgeKey;
+      state.unchanged_block_count = 0;
       continue;
     }
     EdgeTreeEditor editor(list.tree, key, store.arena, store.log);
-    totals.purge_position = editor.get_end_key();
+    state.purge_position = editor.get_end_key();
     charge_work(budget, kLookupCost);
     const std::uint64_t row_count = list.row_count;
     purge_block(record, list, editor);
-    if (list.row_count < row_count) totals.unchanged_block_count = 0;
-    if (++totals.unchanged_block_count > kMaxUnchangedBlockCount) {
-      totals.unchanged_block_count = 0;
-      totals.is_purge_queued = false;
+    if (list.row_count < row_count) state.unchanged_block_count = 0;
+    if (++state.unchanged_block_count > kMaxUnchangedBlockCount) {
+      state.unchanged_block_count = 0;
+      state.is_purge_queued = false;
       break;
     }
   }
@@ -58,7 +58,7 @@ NodeRecord* find_indexed_node(const Store& store, const ListIndex& index) {
 bool has_unpurged_tombstones(const Store& store) {
   const auto& queue = store.list_indexes.purge_queue;
   return !queue.empty() &&
-         store.tombstones.find_next(queue.front()->get_totals()->purged_end) != nullptr;
+         store.tombstones.find_next(queue.front()->get_neighbor_state()->purged_end) != nullptr;
 }
 
 void purge_tombstones(Store& store, WorkBudget& budget, BlockPurger purge_block) {
@@ -66,7 +66,7 @@ void purge_tombstones(Store& store, WorkBudget& budget, BlockPurger purge_block)
   while (budget > 0 && has_unpurged_tombstones(store)) {
     ListIndex& index = *queue.front();
     NodeRecord* record = find_indexed_node(store, index);
-    bool& is_queued = index.get_totals()->is_purge_queued;
+    bool& is_queued = index.get_neighbor_state()->is_purge_queued;
     is_queued = record != nullptr;
     if (is_queued && !purge_list(store, index, *record, budget, purge_block)) return;
     if (is_queued) queue.push_back(&index);

@@ -1,5 +1,6 @@
-// Purges the rows of deleted neighbors from the lists that have totals right after the delete, not
-// in the next sweep. A sum over such a list then has to look up only the last few tombstones.
+// Purges the rows of deleted neighbors from the lists that have a neighbor index right after the
+// delete, not in the next sweep. A sum over such a list then has to look up only the last few
+// tombstones.
 #pragma once
 
 #include <absl/functional/function_ref.h>

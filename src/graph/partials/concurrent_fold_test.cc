@@ -21,11 +21,20 @@ struct AmountSum final : EdgeAggregate {
 
 class AmountFolder final : public EdgeFolder {
  public:
-  explicit AmountFolder(std::string key) : request_{std::move(key)} {}
+  explicit AmountFolder(std::string key) : key_(std::move(key)) {}
 
   const FoldRequest* prepare_request() override { return &request_; }
   std::unique_ptr<EdgeAggregate> create_aggregate() override {
     return std::make_unique<AmountSum>();
+  }
+  bool try_append_key(std::string& key) override {
+    key += key_;
+    return true;
+  }
+  // Only stored aggregates are reported, so that the test can require them.
+  bool try_add_rows(const graph_internal::EdgeRows& /*rows*/, EdgeAggregate& /*aggregate*/,
+                    WorkBudget& /*budget*/) override {
+    return false;
   }
   Verdict evaluate_edge(const EdgeView& edge) override {
     amount_ = edge.get_property(kAmount).bits;
@@ -46,6 +55,7 @@ class AmountFolder final : public EdgeFolder {
   AmountSum reported;
 
  private:
+  const std::string key_;
   const FoldRequest request_;
   std::int64_t amount_ = 0;
 };

@@ -31,21 +31,21 @@ struct DeadRowFinder::Search {
 bool DeadRowFinder::find_dead_rows(const Store& store, const ListId& list_id, EdgeTree tree,
                                    UndoPosition end, RowChangeLog& log, WorkBudget& budget) {
   const ListIndex* index = ListIndex::find_index(tree);
-  const ListTotals* totals = index != nullptr ? index->get_totals() : nullptr;
+  const NeighborState* neighbors = index != nullptr ? index->get_neighbor_state() : nullptr;
   searched_end_ =
-      std::max({searched_end_, log.get_start(), totals != nullptr ? totals->purged_end : 0});
+      std::max({searched_end_, log.get_start(), neighbors != nullptr ? neighbors->purged_end : 0});
   const Search search{store, list_id, tree, log, budget};
   while (searched_end_ < end) {
     if (budget <= 0) return false;
     if (!batch_.empty()) {
-      totals != nullptr ? search_index(search) : search_segments(search);
+      neighbors != nullptr ? search_index(search) : search_segments(search);
       if (position_ != kMaxEdgeKey) continue;
       searched_end_ = std::max(searched_end_, batch_.back().position + 1);
       batch_ = {};
       position_ = kMinEdgeKey;
     }
     UndoPosition next_position = searched_end_;
-    for (std::size_t count = totals != nullptr ? 1 : kMaxBatchSize; count > 0; --count) {
+    for (std::size_t count = neighbors != nullptr ? 1 : kMaxBatchSize; count > 0; --count) {
       const Tombstone* tombstone = store.tombstones.find_next(next_position);
       if (tombstone == nullptr || tombstone->position >= end) {
         next_position = std::max(next_position, end);

@@ -1,5 +1,6 @@
-// Lets a scan of a long list report whole key ranges as stored aggregates, instead of visiting
-// their edges. The caller defines what is aggregated. See journal/design/partial-aggregates.md.
+// Lets a scan report aggregates instead of visiting edges: of whole blocks, and stored ones of the
+// key ranges of a long list. The caller defines what is aggregated. See
+// journal/design/partial-aggregates.md.
 #pragma once
 
 #include <cstdint>
@@ -9,11 +10,15 @@
 #include <string>
 #include <vector>
 
+#include "base/work_budget.h"
 #include "model/node_key.h"
 #include "model/scalar.h"
 
 namespace epochgraph {
 
+namespace graph_internal {
+struct EdgeRows;
+}
 class EdgeView;
 
 // The aggregate of some edges.
@@ -21,7 +26,7 @@ class EdgeView;
 class EdgeAggregate {
  public:
   virtual ~EdgeAggregate() = default;
-  // `other` is of a folder with the same FoldRequest::key.
+  // `other` is of a folder with the same key.
   virtual void merge_aggregate(const EdgeAggregate& other) = 0;
   virtual std::size_t measure_bytes() const = 0;
 };
@@ -32,8 +37,6 @@ struct FoldRequest {
     std::optional<NodeKey> neighbor;  // Without it, all edges with `id`.
   };
 
-  // Folders with equal keys give every edge the same verdict and the same values, at any epoch.
-  std::string key;
   // No reported aggregate includes these. The scan may still visit them.
   std::vector<ExcludedEdge> excluded_edges;
 };
@@ -50,7 +53,13 @@ class EdgeFolder {
 
   // Precedes the other calls of one Snapshot::scan_edges. Null if all edges must be visited.
   virtual const FoldRequest* prepare_request() = 0;
+  // Folders with equal keys give every edge the same verdict and the same values, at any epoch.
+  // Returns false if there is no short key, so that no aggregate can be stored.
+  virtual bool try_append_key(std::string& key) = 0;
   virtual std::unique_ptr<EdgeAggregate> create_aggregate() = 0;
+  // Does what evaluate_edge and add_edge do for each of `rows`, or returns false and adds none.
+  virtual bool try_add_rows(const graph_internal::EdgeRows& rows, EdgeAggregate& aggregate,
+                            WorkBudget& budget) = 0;
   virtual Verdict evaluate_edge(const EdgeView& edge) = 0;
   // These two apply to the edge that evaluate_edge has just accepted.
   virtual void add_edge(EdgeAggregate& aggregate) = 0;
@@ -62,11 +71,11 @@ class EdgeFolder {
   // Receives edges that the scan matches and does not visit.
   virtual void report_aggregate(const EdgeAggregate& aggregate) = 0;
 
-  // A scan visits all of its edges if its list, or the part that it may match, has fewer blocks.
-  std::size_t min_list_block_count = 1;  // Half-full ones.
-  std::size_t min_scanned_block_count = 1;
-  // Aggregates are stored once a list has had this many recent scans with the same key.
-  std::size_t min_scan_count = 1;
+  std::size_t min_row_count = 1;  // Fewer matches of a block are visited.
+  // Aggregates are stored once a recent scan with the same key has taken this much work, and only
+  // for scans of this many blocks.
+  WorkBudget min_scan_work = 1;
+  std::size_t min_block_count = 1;
 };
 
 }  // namespace epochgraph

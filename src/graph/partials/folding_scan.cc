@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "graph/partials/block_folder.h"
 #include "graph/partials/tile_reader.h"
 
 namespace epochgraph::graph_internal {
@@ -31,10 +32,9 @@ void subtract_blocks(const EdgeBranch& branch, const EdgeKey& position,
 bool is_long_scan(const FoldedScan& read, const EdgeScanner& scanner, const EdgeKey& position,
                   bool is_resumed) {
   const EdgeScan& scan = read.scan;
-  std::size_t missing_count = is_resumed ? 1 : scan.folder->min_scanned_block_count;
+  std::size_t missing_count = is_resumed ? 1 : scan.folder->min_block_count;
   if (scan.neighbor || !scan.edge_id.lower.is_null() || !scan.edge_id.upper.is_null() ||
-      2 * read.list.row_count < scan.folder->min_list_block_count *
-                                    get_max_row_count(read.get_layout().get_column_count())) {
+      !read.list.tree.is_branch()) {
     return false;
   }
   subtract_blocks(*read.list.tree.get_branch(), position, scanner.get_filters(), missing_count);
@@ -59,10 +59,12 @@ bool find_windows(FoldedScan& read, std::span<const CellFilter> filters) {
           combine_filters(filters, layout.time_column).accepts_null);
 }
 
-// Everything that determines which rows a tile includes, and their values.
-std::string make_tile_key(const FoldedScan& read, const FoldRequest& request) {
+// Everything that determines which rows a tile includes, and their values. Nullopt if that is long.
+std::optional<std::string> make_tile_key(const FoldedScan& read) {
   std::string key;
-  key.reserve(request.key.size() + 64);
+  key.reserve(128);
+  if (!read.scan.folder->try_append_key(key)) return std::nullopt;
+  const std::size_t folder_key_size = key.size();
   ByteWriter writer(key);
   const auto write_scalar = [&](const Scalar& value) {
     encode_values(writer, value.type, value.bits, value.text);
@@ -72,7 +74,7 @@ std::string make_tile_key(const FoldedScan& read, const FoldRequest& request) {
   // The partition of an edge between two split nodes depends on both.
   const bool has_split_neighbors =
       is_split && catalog.split_nodes.has_label(read.scan.list.neighbor_label);
-  encode_values(writer, request.key, is_split, has_split_neighbors ? catalog.version : Epoch(),
+  encode_values(writer, is_split, has_split_neighbors ? catalog.version : Epoch(),
                 read.windows.size());
   for (const CellFilter& window : read.windows)
     encode_values(writer, window.column, window.accepts_null);
@@ -85,23 +87,33 @@ std::string make_tile_key(const FoldedScan& read, const FoldRequest& request) {
     write_scalar(filter.range.upper);
     std::ranges::for_each(filter.values, write_scalar);
   }
+  writer.write_fixed(static_cast<std::uint32_t>(folder_key_size));
+  if (key.size() > kMaxKeyBytes) return std::nullopt;
   return key;
 }
 
 class FoldingScan {
  public:
-  FoldingScan(const FoldedScan& read, const FoldRequest& request, std::string key, bool is_resumed)
+  FoldingScan(const FoldedScan& read, const FoldRequest& request, std::string key,
+              ListPartials& partials, bool is_resumed)
       : read_(read),
         request_(request),
         key_(std::move(key)),
         list_id_(read.record, read.scan.list),
-        partials_(read.store.partials.find_or_add_list(list_id_)),
+        partials_(partials),
         is_counted_(is_resumed) {}
 
   // Nullopt if the rest of the list must be scanned.
   std::optional<TileReader::Step> read_tiles(const EdgeKey& position, WorkBudget& budget) {
     const PartialCache& cache = read_.store.partials;
-    const std::lock_guard lock(partials_.mutex);
+    TileReader::Step step{nullptr, position, position};
+    std::unique_lock lock(partials_.mutex, std::try_to_lock);
+    if (!lock && partials_.is_building.load(std::memory_order_relaxed)) {
+      // This thread serves other requests while another one builds tiles.
+      budget = std::min<WorkBudget>(budget, 0);
+      return step;
+    }
+    if (!lock) lock.lock();
     const absl::Cleanup update_byte_count = [&] { cache.update_byte_count(partials_); };
     partials_.row_count = read_.list.row_count;
     partials_.applied_epoch = read_.store.epochs.back().epoch;
@@ -109,7 +121,6 @@ class FoldingScan {
     TileSet* tile_set = find_tile_set(has_spare_memory);
     if (tile_set == nullptr || !select_epoch(*tile_set) || !find_excluded_rows())
       return std::nullopt;
-    TileReader::Step step{nullptr, position, position};
     TileUpdater updater(read_, *tile_set);
     tile_set->is_updating = true;
     if (partials_.dead_row_finder.find_dead_rows(read_.store, list_id_, read_.list.tree,
@@ -120,6 +131,8 @@ class FoldingScan {
     }
     read_.scan.folder->exchange_dependencies(tile_set->dependencies);
     tile_set->is_updating = false;
+    partials_.is_building.store(updater.has_built_tiles() && budget <= 0,
+                                std::memory_order_relaxed);
     return step;
   }
 
@@ -133,8 +146,7 @@ class FoldingScan {
       partials_.free_unused_memory(read_.store, budget);
       return partials_.find_tile_set(key_);
     }
-    if (tile_set != nullptr || partials_.count_scan(key_) < read_.scan.folder->min_scan_count)
-      return tile_set;
+    if (tile_set != nullptr || !partials_.has_recorded_scan(key_)) return tile_set;
     return &partials_.add_tile_set(read_.store, key_);
   }
 
@@ -196,43 +208,78 @@ class FoldingScan {
   std::optional<std::vector<RowChange>> excluded_rows_;
 };
 
-}  // namespace
-
-bool scan_with_folder(const Store& store, const EpochState& state, const NodeRecord& record,
-                      const AdjacencyList& list, const EdgeScan& scan, bool is_resumed,
-                      EdgeKey& position, WorkBudget& budget, EdgeVisitor visitor) {
-  FoldedScan read{store, state, record, list, scan};
-  EdgeScanner scanner(store, state, record, scan);
-  if (position == kMinEdgeKey && scanner.try_add_totals(list.tree, budget)) return true;
-  const FoldRequest* request =
-      is_long_scan(read, scanner, position, is_resumed) &&
-              find_windows(read, scanner.get_filters()) &&
-              (store.partials.get_byte_count() > 0 || store.partials.has_spare_memory(store))
-          ? scan.folder->prepare_request()
-          : nullptr;
-  std::string key = request != nullptr ? make_tile_key(read, *request) : std::string();
-  if (request == nullptr || key.size() > kMaxKeyBytes)
-    return scanner.scan_rows(list.tree, position, budget, visitor);
-
-  FoldingScan folding_scan(read, *request, std::move(key), is_resumed);
+// As scan_with_folder. Nullopt if the list must be scanned from `position`.
+std::optional<bool> scan_tiles(FoldingScan& folding_scan, const EdgeScanner& scanner, EdgeTree tree,
+                               BlockFolder& block_folder, EdgeKey& position, WorkBudget& budget,
+                               EdgeVisitor visitor) {
   // Each call makes progress, whatever the caller has spent already.
   const WorkBudget extra_budget = std::max<WorkBudget>(kStepCost - budget, 0);
   budget += extra_budget;
   const absl::Cleanup restore_budget = [&] { budget -= extra_budget; };
   while (position != kMaxEdgeKey) {
     if (budget <= 0) return false;
-    const std::optional<TileReader::Step> step = folding_scan.read_tiles(position, budget);
-    if (!step) return scanner.scan_rows(list.tree, position, budget, visitor);
+    std::optional<TileReader::Step> step = folding_scan.read_tiles(position, budget);
+    if (!step) return std::nullopt;
     charge_work(budget, kStepCost);
-    if (step->aggregate) scan.folder->report_aggregate(*step->aggregate);
+    block_folder.add_aggregate(std::move(step->aggregate));
     position = step->end_key;
     if (position == step->scan_end) continue;
     EdgeScanner tile_scanner = scanner;
     tile_scanner.set_key_limit(step->scan_end);
-    if (!tile_scanner.scan_rows(list.tree, position, budget, visitor)) return false;
+    if (!tile_scanner.scan_tree(tree, position, budget, visitor)) return false;
     position = step->scan_end;
   }
   return true;
+}
+
+bool fold_list(FoldedScan& read, BlockFolder& block_folder, bool is_resumed, EdgeKey& position,
+               WorkBudget& budget, EdgeVisitor visitor) {
+  const PartialCache& cache = read.store.partials;
+  const ListId list_id(read.record, read.scan.list);
+  EdgeScanner scanner(read.store, read.state, read.record, read.scan);
+  scanner.set_block_visitor(block_folder);
+  const auto find_key = [&]() -> std::optional<std::string> {
+    if (!find_windows(read, scanner.get_filters()) || block_folder.get_request() == nullptr)
+      return std::nullopt;
+    return make_tile_key(read);
+  };
+  if (!is_long_scan(read, scanner, position, is_resumed))
+    return scanner.scan_tree(read.list.tree, position, budget, visitor);
+  ListPartials* partials = cache.find_list(list_id);
+  std::optional<std::string> key = partials != nullptr ? find_key() : std::nullopt;
+  if (key) {
+    FoldingScan folding_scan(read, *block_folder.get_request(), *key, *partials, is_resumed);
+    if (const std::optional<bool> is_done = scan_tiles(folding_scan, scanner, read.list.tree,
+                                                       block_folder, position, budget, visitor)) {
+      return *is_done;
+    }
+  }
+  const WorkBudget initial_work = thread_charged_work;
+  const bool is_done = scanner.scan_tree(read.list.tree, position, budget, visitor);
+  // A scan that needs a third call is long too.
+  const bool is_long = thread_charged_work - initial_work >= read.scan.folder->min_scan_work ||
+                       (is_resumed && !is_done);
+  if (!is_long || !cache.has_spare_memory(read.store)) return is_done;
+  if (partials == nullptr) key = find_key();
+  if (!key) return is_done;
+  if (partials == nullptr) partials = &cache.find_or_add_list(list_id);
+  const std::lock_guard lock(partials->mutex);
+  partials->applied_epoch = read.store.epochs.back().epoch;
+  partials->record_scan(*key);
+  cache.update_byte_count(*partials);
+  return is_done;
+}
+
+}  // namespace
+
+bool scan_with_folder(const Store& store, const EpochState& state, const NodeRecord& record,
+                      const AdjacencyList& list, const EdgeScan& scan, bool is_resumed,
+                      EdgeKey& position, WorkBudget& budget, EdgeVisitor visitor) {
+  FoldedScan read{store, state, record, list, scan};
+  BlockFolder block_folder(*scan.folder, *state.catalog);
+  const bool is_done = fold_list(read, block_folder, is_resumed, position, budget, visitor);
+  block_folder.report_aggregate();
+  return is_done;
 }
 
 }  // namespace epochgraph::graph_internal

@@ -33,11 +33,14 @@ TileSet* ListPartials::find_tile_set(std::string_view key) {
   return tile_sets_.front().get();
 }
 
-std::size_t ListPartials::count_scan(std::string_view key) {
-  const auto hash = static_cast<std::uint32_t>(hash_string(key));
+void ListPartials::record_scan(std::string_view key) {
+  if (has_recorded_scan(key)) return;
   scan_hashes_.resize(std::min(scan_count_ + 1, kMaxScanHashCount));
-  scan_hashes_[scan_count_++ % kMaxScanHashCount] = hash;
-  return std::ranges::count(scan_hashes_, hash);
+  scan_hashes_[scan_count_++ % kMaxScanHashCount] = static_cast<std::uint32_t>(hash_string(key));
+}
+
+bool ListPartials::has_recorded_scan(std::string_view key) const {
+  return std::ranges::count(scan_hashes_, static_cast<std::uint32_t>(hash_string(key))) > 0;
 }
 
 TileSet& ListPartials::add_tile_set(const Store& store, std::string key) {

@@ -2,6 +2,7 @@
 // Threads: a reader holds `mutex`. The writer needs only the partition's latch.
 #pragma once
 
+#include <atomic>
 #include <mutex>
 
 #include "graph/partials/dead_row_finder.h"
@@ -26,8 +27,9 @@ class ListPartials {
  public:
   // Null if there is none.
   TileSet* find_tile_set(std::string_view key);
-  // Records a scan without a TileSet, and returns the number of such recent scans with `key`.
-  std::size_t count_scan(std::string_view key);
+  // These two are for the recent long scans without a TileSet.
+  void record_scan(std::string_view key);
+  bool has_recorded_scan(std::string_view key) const;
   // It may replace the least recently used one.
   TileSet& add_tile_set(const Store& store, std::string key);
   void discard_tiles(TileSet& tile_set);
@@ -47,6 +49,7 @@ class ListPartials {
   std::int64_t get_reported_bytes() const { return reported_byte_count_; }
 
   std::mutex mutex;
+  std::atomic<bool> is_building = false;  // The last step has left tiles to build.
   RowChangeLog log;
   DeadRowFinder dead_row_finder;
   // As of the last read:

@@ -15,6 +15,12 @@ constexpr int kListsPerStep = 2;
 PartialCache::PartialCache() = default;
 PartialCache::~PartialCache() = default;
 
+ListPartials* PartialCache::find_list(const ListId& list_id) const {
+  const std::lock_guard lock(mutex_);
+  const auto found = lists_.find(list_id);
+  return found != lists_.end() ? found->second.get() : nullptr;
+}
+
 ListPartials& PartialCache::find_or_add_list(const ListId& list_id) const {
   const std::lock_guard lock(mutex_);
   if (const auto found = lists_.find(list_id); found != lists_.end()) return *found->second;

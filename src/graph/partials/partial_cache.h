@@ -24,7 +24,8 @@ class PartialCache {
   PartialCache();
   ~PartialCache();
 
-  // The result is valid while the caller holds the latch.
+  // The results are valid while the caller holds the latch.
+  ListPartials* find_list(const ListId& list_id) const;
   ListPartials& find_or_add_list(const ListId& list_id) const;
   // Called after `partials` has changed.
   void update_byte_count(ListPartials& partials) const;

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "graph/adjacency/edge_rows.h"
+
 namespace epochgraph::graph_internal {
 namespace {
 
@@ -16,6 +18,30 @@ constexpr std::size_t kMaxBytesPerBlock = 512;
 constexpr WorkBudget kMaxBuildWork = 100'000;
 constexpr WorkBudget kEvaluationCost = 8;
 constexpr WorkBudget kPathCost = 20;
+
+class TileBlockVisitor final : public BlockVisitor {
+ public:
+  TileBlockVisitor(const FoldedScan& read, TileNode& tile) : read_(read), tile_(tile) {}
+
+  bool try_add_rows(EdgeRows& rows, WorkBudget& budget) override {
+    if (!read_.scan.folder->try_add_rows(rows, *tile_.aggregate, budget)) return false;
+    std::array<std::int64_t, EdgeRows::kMaxRowCount> values;
+    std::array<bool, EdgeRows::kMaxRowCount> null_flags;
+    const std::size_t row_count = rows.get_row_count();
+    for (std::size_t window = 0; window < read_.windows.size(); ++window) {
+      rows.read_cells(read_.windows[window].column, values.data(), null_flags.data());
+      CellRange range = tile_.ranges[window];
+      for (std::size_t index = 0; index < row_count; ++index)
+        range.include_cell({values[index], null_flags[index]});
+      tile_.ranges[window] = range;
+    }
+    return true;
+  }
+
+ private:
+  const FoldedScan& read_;
+  TileNode& tile_;
+};
 
 }  // namespace
 
@@ -114,6 +140,7 @@ void TileUpdater::build_tile(const EdgeKey& begin_key, const EdgeKey& gap_end, W
     include_row(edge.get_row(), tile);
     return true;
   };
+  TileBlockVisitor block_visitor(read_, tile);
   EdgeKey end_key = begin_key;
   for (std::size_t block_count = 0; !tile.is_unsupported && end_key < gap_end;) {
     EdgeKey position = end_key;
@@ -127,6 +154,7 @@ void TileUpdater::build_tile(const EdgeKey& begin_key, const EdgeKey& gap_end, W
     block_count += kMinTileBlockCount;
     EdgeScanner scanner = create_scanner();
     scanner.set_key_limit(end_key);
+    scanner.set_block_visitor(block_visitor);
     tile.is_unsupported = !scanner.scan_tree(read_.list.tree, position, remaining_work, add_edge);
     const std::size_t byte_count = tile.aggregate->measure_bytes();
     if (byte_count <= block_count * kMaxBytesPerBlock) break;
@@ -134,6 +162,7 @@ void TileUpdater::build_tile(const EdgeKey& begin_key, const EdgeKey& gap_end, W
   }
   budget -= kMaxBuildWork - remaining_work;
   charge_work(budget, 2 * kPathCost);
+  has_built_tiles_ = true;
   if (tile.is_unsupported) tile.aggregate.reset();
   tile_set_.tree.insert_tile(std::move(tile), end_key);
 }

@@ -29,6 +29,7 @@ class TileUpdater {
   // Builds a tile from `begin_key`, in a gap that ends at `gap_end`. Requires that apply_changes
   // has returned true.
   void build_tile(const EdgeKey& begin_key, const EdgeKey& gap_end, WorkBudget& budget);
+  bool has_built_tiles() const { return has_built_tiles_; }
   // Passes `row` to EdgeFolder::evaluate_edge, if it passes the scan's filters, windows aside.
   EdgeFolder::Verdict evaluate_row(RowSpan row, WorkBudget& budget);
 
@@ -48,6 +49,7 @@ class TileUpdater {
   std::optional<EdgeScan> scan_;
   std::optional<EdgeScanner> row_filter_;
   EdgeRow row_;
+  bool has_built_tiles_ = false;
 };
 
 }  // namespace epochgraph::graph_internal

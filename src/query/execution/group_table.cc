@@ -215,8 +215,6 @@ void GroupTable::count_rows(const Frame& frame, std::uint64_t row_count) {
       update_state(state, [&] {
         state.add_scalars(values.type, values.values,
                           percentile == kNoSlot ? Value() : frame[percentile]);
-        state.add_total(values.type, values.total.count, values.total.integer_sum,
-                        values.total.float_terms);
       });
     } else if (argument == kNoSlot || !frame[argument].is_null()) {
       state.add_rows(static_cast<std::int64_t>(row_count));

@@ -115,7 +115,7 @@ struct AdjacencyAccess {
   // With ExpandOperator::counts_edges: a row stands for distinct neighbors instead of edges, or for
   // the distinct values of the one property that the list loads.
   bool counts_neighbors = false;
-  bool accepts_totals = false;  // See EdgeBatch.
+  bool accepts_totals = false;  // Only for the plan hash, which release 0.2.1 compares.
 };
 
 // What the operators behind a label scan require of a node. All bounds are literals or global

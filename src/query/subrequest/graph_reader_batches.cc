@@ -19,8 +19,7 @@ constexpr WorkBudget kFirstCountWork = 64;
 void start_edge_batch(const ExpandOperator& expand, const AdjacencyAccess& list,
                       ExecutionContext& context) {
   EdgeBatch& batch = context.edge_batch;
-  batch.edge_count = batch.summed_edge_count = 0;
-  batch.accepts_totals = list.accepts_totals;
+  batch.edge_count = 0;
   context.edge_batch_slots.clear();
   for (std::size_t index = 0; index < expand.loads.size(); ++index) {
     const FieldAccess& field = list.load_fields[index];
@@ -31,7 +30,6 @@ void start_edge_batch(const ExpandOperator& expand, const AdjacencyAccess& list,
     column.property = field.property;
     column.type = field.type;
     column.values.clear();
-    column.total = {};
     context.edge_batch_slots.push_back(expand.loads[index].slot);
   }
   batch.columns.resize(context.edge_batch_slots.size());
@@ -51,18 +49,10 @@ void subtract_edge(const EdgeView& edge, EdgeBatch& batch) {
   for (EdgeBatch::Column& column : batch.columns) {
     const Scalar value = edge.get_property(column.property);
     if (value.is_null()) continue;
-    if (const auto listed = std::ranges::find(column.values, value.bits);
-        listed != column.values.end()) {
-      column.values.erase(listed);
-      continue;
-    }
-    GRAPH_CHECK(column.total.count > 0, "a batch lacks a value of property {}", column.property);
-    --column.total.count;
-    if (column.type == ScalarType::kFloat) {
-      column.total.float_terms.push_back(-value.get_float());
-    } else {
-      column.total.integer_sum -= value.bits;
-    }
+    const auto listed = std::ranges::find(column.values, value.bits);
+    GRAPH_CHECK(listed != column.values.end(), "a batch lacks a value of property {}",
+                column.property);
+    column.values.erase(listed);
   }
 }
 
@@ -82,14 +72,8 @@ void load_batch_row(const ExpandOperator& expand, const AdjacencyAccess& list, F
 bool GraphReader::try_count_with_exclusions(const EdgeScan& scan, const Snapshot& snapshot) {
   EdgeScan part = scan;
   part.batch = &context_.edge_batch;
-  part.folder = nullptr;
   const WorkBudget max_work = context_.settings.scale_threshold(kMaxSubtractionWork);
-  // Stored aggregates exclude edges too, so a long list gets only enough work for its totals.
-  const bool is_long =
-      scan.folder != nullptr &&
-      std::cmp_greater(snapshot.estimate_degree(scan.node, scan.list), 2 * max_work);
-  const WorkBudget withheld_work = is_long ? max_work - max_work / 16 : 0;
-  WorkBudget budget = max_work - withheld_work;
+  WorkBudget budget = max_work;
   const auto try_scan = [&](auto visit_edge) {
     ScanCursor cursor;
     snapshot.scan_edges(part, cursor, budget, [&](const EdgeView& edge) {
@@ -99,7 +83,6 @@ bool GraphReader::try_count_with_exclusions(const EdgeScan& scan, const Snapshot
     return cursor.is_done();
   };
   bool is_done = try_scan(add_edge);
-  budget += withheld_work;
   part.batch = nullptr;
   const ScalarType id_type = context_.get_schema().get_edge_type(scan.list.edge_type).id_type;
   for (const auto& [neighbor, id] : excluded_edges_) {
@@ -133,10 +116,11 @@ bool GraphReader::count_list(const ExpandOperator& expand, const AdjacencyAccess
              scan_distinct_list(expand, list, scan, snapshot, cursor, visitor);
     }
     context_.edge_batch_slots.clear();
-    batch.edge_count = batch.summed_edge_count = *count;
+    batch.edge_count = *count;
     cursor.state = ScanCursor::State::kDone;
   } else if (may_reject && is_at_start && !skips_self_loop_ && residual_ranges_.empty() &&
-             !scan.neighbor && scan.edge_id.lower.is_null() && scan.edge_id.upper.is_null() &&
+             scan.folder == nullptr && !scan.neighbor && scan.edge_id.lower.is_null() &&
+             scan.edge_id.upper.is_null() &&
              snapshot.estimate_degree(scan.node, scan.list) >=
                  context_.settings.scale_threshold(kMinSubtractionDegree)) {
     if (try_count_with_exclusions(scan, snapshot)) {
@@ -158,7 +142,7 @@ bool GraphReader::count_list(const ExpandOperator& expand, const AdjacencyAccess
   }
   context_.deduct_recorded_work(initial_budget - budget);
   context_.charge_work(kSeekCost);
-  context_.edge_count += batch.edge_count - std::min(batch.summed_edge_count, batch.edge_count);
+  if (!list.counts_neighbors) context_.edge_count += batch.edge_count;
   if (batch.edge_count > 0) {
     load_batch_row(expand, list, frame_);
     visitor(batch.edge_count);

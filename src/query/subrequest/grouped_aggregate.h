@@ -9,6 +9,7 @@
 #include "cypher/functions/partial_aggregate.h"
 #include "graph/partials/edge_folder.h"
 #include "query/plan/plan.h"
+#include "query/subrequest/value_vector.h"
 
 namespace epochgraph {
 
@@ -22,6 +23,13 @@ class GroupedAggregate final : public EdgeAggregate {
 
   // These read the arguments of `columns` from `frame`; PartialAggregate supports them.
   void add_edge(std::string_view key, std::span<const AggregateColumn> columns, const Frame& frame);
+  // Adds the edges `lanes`. `arguments` has one vector per column, or null for count(*). Requires
+  // supports_lanes for each.
+  void add_lanes(std::string_view key, std::span<const AggregateColumn> columns,
+                 std::span<const ValueVector* const> arguments,
+                 std::span<const std::uint8_t> lanes);
+  static bool supports_lanes(const AggregateColumn& column, const ValueVector& argument,
+                             std::span<const std::uint8_t> lanes);
   // Returns false as PartialAggregate::subtract_value does.
   bool subtract_edge(std::string_view key, std::span<const AggregateColumn> columns,
                      const Frame& frame);
@@ -36,6 +44,8 @@ class GroupedAggregate final : public EdgeAggregate {
 
   // A new group has no columns.
   Group& find_or_add_group(std::string_view key);
+  Group& count_edges(std::string_view key, std::span<const AggregateColumn> columns,
+                     std::size_t edge_count);
 
   Groups groups_;
 };

@@ -15,15 +15,11 @@ namespace {
 using Kind = FieldAccess::Kind;
 using Verdict = EdgeFolder::Verdict;
 
-// A scan in batches costs a twentieth as much per edge as building a tile or passing on a row, so
-// stored aggregates must save much more of it. See journal/design/partial-aggregates.md.
-struct Thresholds {
-  std::size_t list_block_count;
-  std::size_t scanned_block_count;
-  std::size_t scan_count;
-};
-constexpr Thresholds kRowThresholds{4, 4, 2};
-constexpr Thresholds kBatchThresholds{256, 32, 4};
+// Reporting an aggregate costs about as much as passing on this many rows.
+constexpr std::size_t kMinRowCount = 12;
+// A few times the cost of reading stored aggregates and of keeping them current.
+constexpr WorkBudget kMinScanWork = 4000;
+constexpr std::size_t kMinBlockCount = 4;
 
 constexpr std::size_t kMaxKeyValueBytes = 16 << 10;
 
@@ -44,10 +40,9 @@ Verdict catch_evaluation_errors(Evaluation evaluate) {
 void GraphReader::StageFolder::start(const ExpandOperator& expand, const AdjacencyAccess& list) {
   expand_ = &expand;
   list_ = &list;
-  const Thresholds& thresholds = expand.counts_edges ? kBatchThresholds : kRowThresholds;
-  min_list_block_count = context_.settings.scale_threshold(thresholds.list_block_count);
-  min_scanned_block_count = context_.settings.scale_threshold(thresholds.scanned_block_count);
-  min_scan_count = context_.settings.scale_threshold(thresholds.scan_count);
+  min_row_count = context_.settings.scale_threshold(kMinRowCount);
+  min_scan_work = context_.settings.scale_threshold(kMinScanWork);
+  min_block_count = context_.settings.scale_threshold(kMinBlockCount);
 }
 
 bool GraphReader::StageFolder::try_exclude_id(const Value& id) {
@@ -58,10 +53,9 @@ bool GraphReader::StageFolder::try_exclude_id(const Value& id) {
   return true;
 }
 
-bool GraphReader::StageFolder::try_add_to_key(const Value& value) {
+bool GraphReader::StageFolder::try_add_to_key(const Value& value, ByteWriter& writer) {
   if (value.get_byte_size() > kMaxKeyValueBytes || contains_map(value)) return false;
   context_.charge_bytes(4 * value.get_byte_size());
-  ByteWriter writer(request_.key);
   value.encode(writer);
   return true;
 }
@@ -78,22 +72,13 @@ const FoldRequest* GraphReader::StageFolder::prepare_request() {
   group_key_.clear();
   residual_ranges_.clear();
   request_.excluded_edges.clear();
-  reset_buffer(request_.key);
-  ByteWriter writer(request_.key);
-  writer.write_fixed(fold.digest);
-  encode_value(writer, reader_.skips_self_loop_);
-  for (const FieldAccess& field : list_->load_fields)
-    encode_values(writer, field, field.kind == Kind::kIsSoleMatch && reader_.has_sole_match_);
-  for (const Slot slot : fold.input_slots) {
-    if (!try_add_to_key(frame_[slot])) return nullptr;
-  }
+  failed_block_count_ = 0;
+  vectors_.forget_results();
   for (const ResidualRange& range : reader_.residual_ranges_) {
     if (range.field->kind == Kind::kId && range.comparison == BinaryOperator::kNotEqual &&
         try_exclude_id(*range.bound)) {
       continue;
     }
-    encode_values(writer, *range.field, range.comparison);
-    if (!try_add_to_key(*range.bound)) return nullptr;
     residual_ranges_.push_back(range);
   }
   for (const PlanExpression& id : fold.excluded_ids) {
@@ -108,6 +93,21 @@ const FoldRequest* GraphReader::StageFolder::prepare_request() {
     request_.excluded_edges.back().neighbor = neighbor;
   }
   return &request_;
+}
+
+bool GraphReader::StageFolder::try_append_key(std::string& key) {
+  ByteWriter writer(key);
+  writer.write_fixed(reader_.fold_->digest);
+  encode_value(writer, reader_.skips_self_loop_);
+  for (const FieldAccess& field : list_->load_fields)
+    encode_values(writer, field, field.kind == Kind::kIsSoleMatch && reader_.has_sole_match_);
+  for (const Slot slot : reader_.fold_->input_slots) {
+    if (!try_add_to_key(frame_[slot], writer)) return false;
+  }
+  return std::ranges::all_of(residual_ranges_, [&](const ResidualRange& range) {
+    encode_values(writer, *range.field, range.comparison);
+    return try_add_to_key(*range.bound, writer);
+  });
 }
 
 std::unique_ptr<EdgeAggregate> GraphReader::StageFolder::create_aggregate() {
@@ -134,13 +134,16 @@ Verdict GraphReader::StageFolder::run_steps(std::span<const EdgeFold::Step> step
   return Verdict::kAccepted;
 }
 
+bool GraphReader::StageFolder::passes_residual_tests(const EdgeView& edge) const {
+  return (!reader_.skips_self_loop_ || edge.get_neighbor() != reader_.edge_scan_.node) &&
+         std::ranges::all_of(residual_ranges_,
+                             [&](const ResidualRange& range) { return range.accepts_edge(edge); });
+}
+
 Verdict GraphReader::StageFolder::load_and_run_steps(const EdgeView& edge) {
   const EdgeFold& fold = *reader_.fold_;
   const EdgeScan& scan = reader_.edge_scan_;
-  if (reader_.skips_self_loop_ && edge.get_neighbor() == scan.node) return Verdict::kRejected;
-  for (const ResidualRange& range : residual_ranges_) {
-    if (!range.accepts_edge(edge)) return Verdict::kRejected;
-  }
+  if (!passes_residual_tests(edge)) return Verdict::kRejected;
   if (fold.reads_target) frame_[expand_->target] = Value::make_node(edge.get_neighbor());
   reader_.load_edge_fields(*expand_, *list_, scan, edge);
   if (const Verdict verdict = run_steps(fold.edge_steps); verdict != Verdict::kAccepted)
