@@ -15,6 +15,7 @@ import {
 import { ResultView } from "./result_view.js";
 import { showSchema } from "./schema_view.js";
 import { showSources } from "./source_view.js";
+import { initializeStatistics } from "./statistics_view.js";
 import { showStatus, showStatusError } from "./status_view.js";
 import { startStopwatch, supportsExactNumbers } from "./values.js";
 
@@ -64,6 +65,7 @@ async function pollResource(path, onValue, onError) {
 
 initializeTokenEntry();
 initializeEditor(runQuery);
+initializeStatistics();
 initializeHistory((draft) => {
   cancelQuery();
   hideError();

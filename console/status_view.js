@@ -7,6 +7,7 @@ const HISTORY_LENGTH = 60;
 const CHART_HEIGHT = 20;
 // The lag in epochs at the top of a chart, unless a sample is higher.
 const MIN_CHART_RANGE = 10;
+const MAX_STREAM_COUNT = 20;
 const lagHistoryByPartition = new Map();
 
 /** Epochs between the newest committed one and the replica's applied one; Infinity if down. */
@@ -74,6 +75,17 @@ function showHealth(text, state, problems) {
   );
 }
 
+/** Those that lag most, and then those that advanced last. */
+function describeStreams({ streams, stream_count }) {
+  const entries = streams
+    .toSorted((left, right) => right.lag_ms - left.lag_ms || left.idle_ms - right.idle_ms)
+    .slice(0, MAX_STREAM_COUNT)
+    .sort((left, right) => streams.indexOf(left) - streams.indexOf(right))
+    .map((stream) => [stream.name, `lag ${formatCount(stream.lag_events, "event")}`]);
+  if (streams.length <= MAX_STREAM_COUNT) return entries;
+  return [...entries, ["…", `${formatCount(stream_count, "stream")} in all`]];
+}
+
 function showDetails(summary, partitionRows, streams) {
   getElement("cluster-summary").replaceChildren(...createDefinitions(summary));
   getElement("partitions").replaceChildren(...partitionRows);
@@ -90,7 +102,7 @@ export function showStatus(status) {
       ["Leader", status.leader ?? "none"],
     ],
     status.partitions.map((partition) => createPartitionRow(partition, status)),
-    status.streams.map((stream) => [stream.name, `lag ${formatCount(stream.lag_events, "event")}`]),
+    describeStreams(status),
   );
 }
 

@@ -1,31 +1,56 @@
-// Usage: node score_checkout.js neo4j://HOST:PORT CARD [STREAM SEQ]
-// Scores a card with the official Neo4j driver. With STREAM and SEQ, the score includes that event.
-import neo4j from "neo4j-driver";
+// Usage: node score_checkout.js http://HOST:PORT[,...] CHECKOUT_ID CARD DEVICE
+// Records that CARD uses DEVICE and scores the checkout, in one request. It needs the schema and the
+// query set "checkout" of examples/quickstart. score_over_bolt.js uses the Neo4j driver instead.
 
-const SHARED_DEVICE = `
-  RETURN EXISTS { MATCH (:Card {id: $card})-[:USED]->(:Device)<-[:USED]-(a:Account)
-                  WHERE a.flagged_at > datetime() - duration('PT1H') } AS shared,
-         epochgraph.epoch() AS epoch, epochgraph.age_ms() AS age_ms`;
-
-const [url, card, stream, seq] = process.argv.slice(2);
-const driver = neo4j.driver(url, neo4j.auth.bearer(process.env.EPOCHGRAPH_TOKEN ?? ""), {
-  disableLosslessIntegers: true,
-  maxTransactionRetryTime: 1000,
-  // Below the acquisition timeout, so that the driver passes a router whose host is down.
-  connectionTimeout: 1000,
-  connectionAcquisitionTimeout: 5000,
+const ATTEMPT_COUNT = 3;
+const [urlList, checkoutId, card, device] = process.argv.slice(2);
+const urls = urlList.split(",");
+const now = new Date().toISOString();
+// A retry sends the same body, so its events are applied once, whichever gateway gets it.
+const body = JSON.stringify({
+  query_set: "checkout",
+  params: { card, device },
+  events: [
+    {
+      op: "upsert_edge",
+      type: "USED",
+      from: { label: "Card", id: card },
+      to: { label: "Device", id: device },
+      props: { first_at: now, last_at: now },
+    },
+  ],
+  request_id: checkoutId,
+  request_time: now,
+  timeout_ms: 1000,
+  max_staleness_ms: 2000,
 });
-const metadata = { max_staleness_ms: 2000, min_positions: stream ? { [stream]: Number(seq) } : {} };
-try {
-  // Without the database's name, the driver depends on the URL's gateway.
-  const config = { database: "neo4j", transactionConfig: { timeout: 1000, metadata } };
-  const { records } = await driver.executeQuery(SHARED_DEVICE, { card }, config);
-  const { shared, epoch, age_ms } = records[0].toObject();
-  console.log(JSON.stringify({ decision: shared ? "decline" : "approve", epoch, age_ms }));
-} catch (error) {
-  // An error is never "no fraud".
-  console.log(JSON.stringify({ decision: "review", cause: error.message }));
-  process.exitCode = 1;
-} finally {
-  await driver.close();
+
+async function sendRequest(url) {
+  const headers = { Authorization: `Bearer ${process.env.EPOCHGRAPH_TOKEN ?? ""}` };
+  const signal = AbortSignal.timeout(2000);
+  try {
+    return await (
+      await fetch(`${url}/v1/queries`, { method: "POST", headers, body, signal })
+    ).json();
+  } catch (error) {
+    return { error: { message: error.message, retryable: true } };
+  }
 }
+
+// A feature that has failed or timed out is never "no fraud".
+function decideCheckout({ results, epoch }) {
+  const features = Object.fromEntries(results.map(({ name, rows }) => [name, rows?.[0][0]]));
+  const failed_features = results.filter(({ error }) => error).map(({ name }) => name);
+  const isFraud = features.shared_flagged_device || features.cards_on_device > 20;
+  const decision = isFraud ? "decline" : failed_features.length > 0 ? "review" : "approve";
+  return { decision, failed_features, epoch };
+}
+
+let reply = await sendRequest(urls[0]);
+for (let attempt = 1; attempt < ATTEMPT_COUNT && reply.error?.retryable; attempt++)
+  reply = await sendRequest(urls[attempt % urls.length]);
+const score = reply.results
+  ? decideCheckout(reply)
+  : { decision: "review", cause: reply.error?.message };
+console.log(JSON.stringify(score));
+process.exitCode = reply.results ? 0 : 1;

@@ -19,6 +19,7 @@ void add_ingest_command(CLI::App& app);
 void add_import_command(CLI::App& app);
 void add_source_command(CLI::App& app);
 void add_query_commands(CLI::App& app);
+void add_scorer_commands(CLI::App& app);
 void add_status_command(CLI::App& app);
 void add_backup_command(CLI::App& app);
 void add_recover_command(CLI::App& backup_command);

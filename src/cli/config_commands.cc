@@ -40,7 +40,7 @@ struct SettingListOptions {
 
 struct TokenOptions {
   std::string token_path;
-  std::string role;
+  std::vector<std::string> roles;
   std::string comment;
 };
 
@@ -168,10 +168,13 @@ void add_token(const TokenOptions& options) {
   const std::string token = generate_random_hex(kSecretBytes);
   // Appending keeps the file's owner and permissions.
   std::ofstream file(options.token_path, std::ios::app);
-  file << (contents.empty() || contents.ends_with('\n') ? "" : "\n")
-       << format_token_line(*parse_access_role(options.role), token)
-       << (options.comment.empty() ? "" : "  # ") << escape_control_characters(options.comment)
-       << std::endl;
+  file << (contents.empty() || contents.ends_with('\n') ? "" : "\n");
+  for (const std::string& role : options.roles) {
+    file << format_token_line(*parse_access_role(role), token)
+         << (options.comment.empty() ? "" : "  # ") << escape_control_characters(options.comment)
+         << '\n';
+  }
+  file.flush();
   if (!file) throw ErrorException(make_system_error("write", options.token_path));
   fmt::print("{}\n", token);
 }
@@ -222,13 +225,15 @@ void add_config_commands(CLI::App& app) {
   token.add_option("--tokens", token_options.token_path, "The gateways' token file")
       ->type_name("FILE")
       ->required();
-  token.add_option("--role", token_options.role, "read, ingest or admin")
+  token
+      .add_option("--role", token_options.roles, "read, ingest or admin; read,ingest for a scorer")
+      ->delimiter(',')
       ->check(CLI::IsMember({"read", "ingest", "admin"}).description(""))
       ->type_name("ROLE")
       ->required();
   token.add_option("--comment", token_options.comment, "Who uses the token");
   token.footer(
-      "A gateway rereads its token file every second. To revoke a token, delete its line.");
+      "A gateway rereads its token file every second. To revoke a token, delete its lines.");
 }
 
 }  // namespace epochgraph

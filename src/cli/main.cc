@@ -43,6 +43,7 @@ int main(int argument_count, char** arguments) {
   add_ingest_command(app);
   add_source_command(app);
   add_query_commands(app);
+  add_scorer_commands(app);
   add_status_command(app);
   add_backup_command(app);
   add_restore_command(app);

@@ -180,13 +180,15 @@ void recover_streams(const RecoveryPlan& plan, const PositionMap& stated_positio
   MetadataMap metadata;
   state.metadata.visit_entries([&](const std::string& key, const raft::SharedBytes& value) {
     if (key == kRestoreRecordKey) extension.gaps = decode_restore_record(value.get_view()).gaps;
-    if (is_restorable_source_key(key)) metadata[key] = value.get_view();
+    if (is_restorable_key(key)) metadata[key] = value.get_view();
   });
   if (state.position.epoch < manifest.epoch) {
     extension.stream_epoch = state.position.epoch;
     metadata[std::string(kLostSourcesKey)] = "";
   }
   apply_logged_positions(plan, state.streams, metadata);
+  if (const std::optional<MetadataUpdate> entry = state.make_backup_request_time())
+    metadata[entry->key] = entry->value;
   for (const auto& [name, seq] : stated_positions) {
     if (seq > state.get_stream(name).get_position()) state.streams.edit_value(name).jump_to(seq);
     // A lower `seq` is outdated, and proves nothing.
@@ -244,6 +246,19 @@ void export_partitions(RecoveryPlan& plan, const std::string& directory, BackupM
   manifest.epoch_time = format_timestamp(timestamp);
 }
 
+// The requests in epochs that no sequencer has are unknown, and so are their times.
+void assume_latest_request_time(BackupManifest& manifest) {
+  if (!manifest.extension.stream_epoch ||
+      std::ranges::count(manifest.streams, kRequestStream, &BackupStream::stream) == 0) {
+    return;
+  }
+  std::vector<MetadataUpdate>& metadata = manifest.extension.source_metadata;
+  std::erase_if(metadata, [](const auto& entry) { return entry.key == kBackupRequestTimeKey; });
+  const TimestampMs epoch_time = get_or_throw(parse_timestamp(manifest.epoch_time));
+  metadata.push_back(
+      {std::string(kBackupRequestTimeKey), std::to_string(epoch_time + kRequestTimeToleranceMs)});
+}
+
 void recover_backup(const RecoverOptions& options) {
   const PositionMap positions = parse_positions(options.positions);
   for (const auto& [name, seq] : positions) {
@@ -269,6 +284,7 @@ void recover_backup(const RecoverOptions& options) {
   if (!loss_causes.empty())
     manifest.extension.source_metadata.push_back({std::string(kLossCausesKey), loss_causes});
   export_partitions(plan, options.output_directory, manifest);
+  assume_latest_request_time(manifest);
   write_backup_manifest(options.output_directory, manifest);
   directory.remove_lock_file();
 

@@ -1,6 +1,8 @@
 // `status`: the cause of any fault first, then the sequencers, the replicas and the streams.
 #include <fmt/format.h>
 
+#include <algorithm>
+
 #include "cli/commands.h"
 #include "cli/text_table.h"
 #include "tools/api_client.h"
@@ -11,12 +13,14 @@ namespace {
 
 // A larger cluster lists only its degraded partitions, unless --all is given.
 constexpr std::size_t kMaxListedPartitions = 16;
+constexpr std::size_t kMaxListedStreams = 20;
 
 struct StatusOptions {
   ClientOptions client;
   bool prints_json = false;
   bool lists_all = false;
   bool checks_health = false;
+  std::string stream_prefix;
 };
 
 std::string format_field(JsonElement object, std::string_view key) {
@@ -66,7 +70,23 @@ void print_partitions(simdjson::dom::array partitions, bool lists_all) {
   if (rows.size() > 1) fmt::print("\n{}", format_table(std::move(rows)));
 }
 
-void print_streams(simdjson::dom::array streams) {
+// Those with an error, then those that lag most, then those that advanced last; in name order.
+std::vector<JsonElement> select_streams(simdjson::dom::array listed, bool lists_all) {
+  std::vector<JsonElement> streams;
+  for (const JsonElement stream : listed) streams.push_back(stream);
+  if (lists_all || streams.size() <= kMaxListedStreams) return streams;
+  std::ranges::stable_sort(streams, {}, [](JsonElement stream) {
+    return std::tuple(stream["last_error"].is_null(), -stream["lag_ms"].get_int64().value(),
+                      stream["idle_ms"].get_int64().value());
+  });
+  streams.resize(kMaxListedStreams);
+  std::ranges::sort(streams, {}, [](JsonElement stream) { return get_text(stream["name"]); });
+  return streams;
+}
+
+void print_streams(JsonElement status, bool lists_all) {
+  const simdjson::dom::array listed = get_array(status["streams"]);
+  const std::vector<JsonElement> streams = select_streams(listed, lists_all);
   const std::vector<std::string> keys{"name",   "accepted_seq", "acknowledged_seq",
                                       "lag_ms", "idle_ms",      "last_error"};
   std::vector<std::vector<std::string>> rows{keys};
@@ -76,11 +96,18 @@ void print_streams(simdjson::dom::array streams) {
     for (const std::string& key : keys) row.push_back(format_field(stream, key));
   }
   if (rows.size() > 1) fmt::print("\n{}", format_table(std::move(rows)));
+  if (listed.size() > kMaxListedStreams) {
+    fmt::print("{} of {} streams; select others with --stream-prefix\n", streams.size(),
+               format_field(status, "stream_count"));
+  }
 }
 
 void print_status(const StatusOptions& options) {
+  std::string target = "/v1/status";
+  if (!options.stream_prefix.empty())
+    target += "?stream_prefix=" + encode_percent_escapes(options.stream_prefix);
   const std::string body =
-      get_or_throw(ApiClient(options.client).send_with_failover({"GET", "/v1/status"}));
+      get_or_throw(ApiClient(options.client).send_with_failover({"GET", target}));
   const JsonDocument document(body);
   const JsonElement status = document.get_root();
   const simdjson::dom::array problems = get_array(status["problems"]);
@@ -95,7 +122,7 @@ void print_status(const StatusOptions& options) {
                format_field(status, "age_ms"));
     print_nodes(status);
     print_partitions(get_array(status["partitions"]), options.lists_all);
-    print_streams(get_array(status["streams"]));
+    print_streams(status, options.lists_all || !options.stream_prefix.empty());
   }
   if (options.checks_health && problems.size() > 0)
     throw_error(ErrorCode::kUnavailable, "the cluster is not healthy");
@@ -109,7 +136,9 @@ void add_status_command(CLI::App& app) {
   StatusOptions& options = bind_command(command, print_status);
   add_client_options(command, options.client);
   command.add_flag("--json", options.prints_json, "Print the server's JSON");
-  command.add_flag("--all", options.lists_all, "List healthy partitions of a large cluster too");
+  command.add_flag("--all", options.lists_all, "List all partitions, and up to 100 streams");
+  command.add_option("--stream-prefix", options.stream_prefix, "List the streams with this prefix")
+      ->type_name("TEXT");
   command.add_flag("--check", options.checks_health, "Exit with status 1 if there is a problem");
 }
 

@@ -33,6 +33,8 @@ constexpr auto kOperatorSettingNames =
                                      "max_ingest_bytes",
                                      "max_low_priority_queries",
                                      "max_statements_per_request",
+                                     "max_request_events_bytes",
+                                     "max_query_set_bytes",
                                      "slow_query_ms",
                                      "max_query_bytes",
                                      "max_expression_depth",

@@ -67,7 +67,8 @@ struct StoredBatch {
   std::string_view restored_state;  // Empty, or a StoredStreamState.
 };
 
-// Follows a version prefix. From version 4 on, a StoredSurcharge follows it.
+// Follows a version prefix. From version 4 on, a StoredSurcharge follows it, and then a
+// StoredRequestGroup unless that is empty.
 struct StoredEpochEntry {
   Epoch epoch;
   std::int64_t timestamp_ms = 0;
@@ -85,7 +86,8 @@ struct StoredSurcharge {
 
 // The replicated state is a version prefix, which equals that of `catalog`, then this header, the
 // number of streams, each stream's name and StoredStreamState, and a StoredMetadata. Names and keys
-// are sorted. Versions 1 and 2 have the same fields.
+// are sorted. Versions 1 and 2 have the same fields. From version 4 on, any number of
+// StoredRequestGroup end it.
 struct StoredStateHeader {
   StoredCatalog catalog;
   Epoch epoch;

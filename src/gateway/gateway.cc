@@ -5,6 +5,8 @@
 #include "gateway/ingest/stream_state_reader.h"
 #include "gateway/load/load_coordinator.h"
 #include "gateway/query/partition_exporter.h"
+#include "gateway/scorer/request_event_submitter.h"
+#include "gateway/scorer/statistics_collector.h"
 #include "gateway/shared_gateway_state.h"
 #include "gateway/status/gateway_directory.h"
 #include "gateway/status/link_monitor.h"
@@ -33,6 +35,9 @@ struct Gateway::Components {
   LoadCoordinator loads{context, settings, view, waiters, submitter};
   Ingester ingester{context.loop, settings,   follower, waiters,
                     submitter,    dispatcher, metrics,  context.memory};
+  RequestEventSubmitter event_submitter{context.loop, settings,   view,
+                                        submitter,    dispatcher, metrics};
+  StatisticsCollector statistics_collector{context, view, shared};
   StatusCollector collector{context, follower};
   LinkMonitor link_monitor{context, view};
   SequencerDiscovery discovery{context, follower};
@@ -45,7 +50,9 @@ struct Gateway::Components {
       : context(server_context),
         settings(gateway_settings),
         directory(context, follower, frontend.get_freshness(),
-                  [&gateway] { return gateway.check_readiness().is_ok(); }) {}
+                  [&gateway] { return gateway.check_readiness().is_ok(); }) {
+    shared.event_submitter = &event_submitter;
+  }
 
   // Calls `visitor` with each front end, on its loop.
   template <typename Visitor>
@@ -87,6 +94,7 @@ Status Gateway::start() {
   components_->submitter.start();
   components_->stream_state_reader.start();
   components_->collector.start();
+  components_->statistics_collector.start();
   components_->follower.start();
   return {};
 }
@@ -186,6 +194,10 @@ void Gateway::cancel_query(std::uint64_t id, absl::AnyInvocable<void(bool)> call
       [is_found, callback = std::move(callback)]() mutable { callback(*is_found); });
 }
 
+StatisticsCollector& Gateway::get_statistics_collector() {
+  return components_->statistics_collector;
+}
+
 void Gateway::export_partition(PartitionId partition, Epoch epoch, std::string cursor,
                                Duration timeout,
                                absl::AnyInvocable<void(Result<std::string>)> callback) {
@@ -282,6 +294,8 @@ void Gateway::set_link_fault_handler(Task handler) {
 CatalogPtr Gateway::get_catalog() const { return components_->view.get_configured_catalog(); }
 
 EventLoop& Gateway::get_loop() const { return components_->context.loop; }
+
+const GatewaySettings& Gateway::get_settings() const { return components_->settings; }
 
 QueryFrontend& Gateway::get_frontend() { return components_->frontend; }
 

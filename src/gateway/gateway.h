@@ -29,6 +29,7 @@ class ClusterFollower;
 class EpochTimeline;
 class LeaderSubmitter;
 class LoadCoordinator;
+class StatisticsCollector;
 
 class Gateway {
  public:
@@ -62,6 +63,7 @@ class Gateway {
   void list_queries(absl::AnyInvocable<void(std::vector<RunningQuery>)> callback);
   // Ends the request with kCancelled. Reports false if no such request is running.
   void cancel_query(std::uint64_t id, absl::AnyInvocable<void(bool)> callback);
+  StatisticsCollector& get_statistics_collector();
 
   // One page of a backup, in model/export_format.h. `epoch` is closed, and retained or leased.
   void export_partition(PartitionId partition, Epoch epoch, std::string cursor, Duration timeout,
@@ -92,6 +94,7 @@ class Gateway {
   // The newest catalog that this gateway knows.
   CatalogPtr get_catalog() const;
   EventLoop& get_loop() const;
+  const GatewaySettings& get_settings() const;
 
   const ClusterFollower& get_follower() const;
   const ClusterView& get_view() const;

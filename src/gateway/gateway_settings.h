@@ -18,6 +18,8 @@ struct GatewaySettings {
   std::int64_t max_pending_queries = 65'536;
   std::int64_t max_pending_query_bytes = std::int64_t{1} << 30;
   std::int64_t max_statements_per_request = 1000;
+  std::int64_t max_request_events_bytes = std::int64_t{1} << 20;
+  std::int64_t max_query_set_bytes = std::int64_t{8} << 20;
   bool spread_reads = true;
   std::int64_t min_hedge_delay_ms = 5;
   std::int64_t hedge_budget_percent = 10;
@@ -43,6 +45,9 @@ struct GatewaySettings {
                   "Memory for the text and parameters of those queries.");
     visitor.visit("max_statements_per_request", max_statements_per_request,
                   "Queries in one request to /v1/queries.");
+    visitor.visit("max_request_events_bytes", max_request_events_bytes,
+                  "JSON of the events in one request to /v1/queries.");
+    visitor.visit("max_query_set_bytes", max_query_set_bytes, "Size of all query sets together.");
     visitor.visit("spread_reads", spread_reads,
                   "Gateways prefer different replicas of a partition. `cluster start` turns it off "
                   "if storage nodes far outnumber the CPUs, so that fewer of them are busy.");

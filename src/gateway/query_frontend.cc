@@ -1,6 +1,7 @@
 #include "gateway/query_frontend.h"
 
 #include "gateway/query/query_coordinator.h"
+#include "gateway/scorer/query_statistics.h"
 #include "gateway/shared_gateway_state.h"
 #include "gateway/status/storage_connector.h"
 #include "rpc/status_messages.h"
@@ -15,11 +16,12 @@ struct QueryFrontend::Components {
   ClusterView& view;
   const SharedGatewayState& shared;
   QueryMetrics metrics{};
+  QueryStatistics statistics;
   ConcurrencyLimit concurrency_limit{settings};
   ReadDispatcher dispatcher{context, settings, view, metrics};
   FreshnessMonitor freshness{context, view};
-  QueryCoordinator coordinator{context.loop,      settings,          view,   freshness, dispatcher,
-                               concurrency_limit, shared.query_load, metrics};
+  QueryCoordinator coordinator{context.loop, settings,          view,   freshness,
+                               dispatcher,   concurrency_limit, shared, metrics};
   StorageConnector connector{context, view};
   SharedCounter connecting_count;
   absl::AnyInvocable<void(ServerId, ServerReport)> report_handler;
@@ -49,6 +51,8 @@ QueryFrontend::QueryFrontend(const ServerContext& context, const GatewaySettings
         parts.connector.finish_attempt(sender);
         if (parts.report_handler) parts.report_handler(sender, std::move(report));
       });
+  parts.coordinator.set_statement_observer(
+      [&parts](const StatementRecord& record) { parts.statistics.record_statement(record); });
   parts.dispatcher.start();
 }
 
@@ -94,6 +98,8 @@ void QueryFrontend::collect_metrics(MetricSamples& samples, bool has_clients) co
   writer.add_gauge("query_avoided_replicas", "Replicas that recently failed a read or were slow.",
                    parts.dispatcher.get_avoided_replica_count());
 }
+
+QueryStatistics& QueryFrontend::get_statistics() { return components_->statistics; }
 
 EventLoop& QueryFrontend::get_loop() const { return components_->context.loop; }
 

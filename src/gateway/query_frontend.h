@@ -22,6 +22,7 @@ namespace epochgraph {
 
 class ClusterView;
 class FreshnessMonitor;
+class QueryStatistics;
 class ReadDispatcher;
 struct ServerReport;
 struct SharedGatewayState;
@@ -52,6 +53,7 @@ class QueryFrontend {
   void fetch_bolt_routes(absl::AnyInvocable<void(BoltRoutes)> callback);
   // A front end without clients reports a concurrency limit of 0.
   void collect_metrics(MetricSamples& samples, bool has_clients = true) const;
+  QueryStatistics& get_statistics();
   // May be called from any thread.
   EventLoop& get_loop() const;
 

@@ -13,6 +13,7 @@
 namespace epochgraph {
 
 class QueryFrontend;
+class RequestEventSubmitter;
 
 struct SharedGatewayState {
   ViewPublisher& publisher;
@@ -22,7 +23,8 @@ struct SharedGatewayState {
   SharedQueryLoad query_load;
   // The front ends whose StorageConnector has not finished.
   SharedCounter connecting_count;
-  std::vector<QueryFrontend*> frontends;  // The main loop's is first.
+  std::vector<QueryFrontend*> frontends;             // The main loop's is first.
+  RequestEventSubmitter* event_submitter = nullptr;  // Set when the Gateway is constructed.
 };
 
 }  // namespace epochgraph

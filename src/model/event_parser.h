@@ -28,4 +28,8 @@ Result<EventBatch> parse_event_lines(std::string_view body, const Schema& schema
 // Parses a message of a source: one event or an array of events, without seq.
 Result<EventBatch> parse_event_message(std::string_view message, const Schema& schema);
 
+// Parses the array "events" of a query request. Fails with kInvalidEvent and the field "line",
+// which is the number of the event.
+Result<EventBatch> parse_request_events(std::string_view json, const Schema& schema);
+
 }  // namespace epochgraph

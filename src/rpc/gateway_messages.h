@@ -36,6 +36,7 @@
 #include "rpc/log_messages.h"
 #include "rpc/message_types.h"
 #include "rpc/replay_sums.h"
+#include "rpc/request_events.h"
 
 namespace epochgraph {
 
@@ -80,6 +81,7 @@ enum class StreamKind : std::uint8_t {
 struct BatchValidation {
   Epoch catalog_version;
   std::vector<AlternativeHash> alternative_hashes;  // By increasing seq.
+  std::vector<RequestHeader> requests;  // Only for kRequestStream, whose batches have no positions.
 };
 inline constexpr const char* kStaleSchemaErrorField = "catalog_epoch";
 
@@ -184,6 +186,7 @@ struct BatchDetails {
   std::optional<ReplaySums> replay_sums;  // Of the skipped events.
   // For a batch with new events, once Catalog::has_suppressions holds.
   std::optional<SuppressionReport> suppression;
+  std::vector<RequestOutcome> request_outcomes;  // One for each of BatchValidation::requests.
 };
 
 // Answers SubmitBatch and SubmitCommand.

@@ -15,6 +15,8 @@
   /* 1 to 19: status and metrics of any server. */                                      \
   X(kServerReportRequest, 1)                                                            \
   X(kServerReport, 2)                                                                   \
+  X(kQueryStatisticsRequest, 6)                                                         \
+  X(kQueryStatisticsReply, 7)                                                           \
   X(kRetired8, 8)                                                                       \
   X(kRetired9, 9)                                                                       \
   X(kDiscoveryRequest, 10)                                                              \

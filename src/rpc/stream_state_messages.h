@@ -1,6 +1,7 @@
 // For backups: a gateway reads the schema and the state of all streams at one committed epoch from
 // a sequencer, in pages. The sequencer chooses its newest epoch when the first page is requested.
 // From cluster version 3 on, the metadata of Kafka sources at that epoch can follow the streams.
+// From version 4 on, it includes the query sets and kBackupRequestTimeKey.
 #pragma once
 
 #include <optional>

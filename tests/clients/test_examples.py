@@ -3,6 +3,7 @@
 import json
 import os
 import re
+import socket
 import subprocess
 import sys
 import time
@@ -10,7 +11,7 @@ from pathlib import Path
 
 import pytest
 
-from harness.cluster import BINARY, REPOSITORY
+from harness.cluster import BINARY, REPOSITORY, Cluster, run_command
 from harness.events import upsert_edge, upsert_node
 from harness.holding_proxy import HoldingProxy
 from harness.payments import SCHEMA
@@ -38,16 +39,46 @@ def test_quick_start_finds_the_shared_device(cluster):
     assert re.search(r"shared.*true", output, re.S)
 
 
-@pytest.mark.parametrize("language", ["python", "javascript"])
-def test_scorer_includes_the_event_just_sent(cluster, language):
-    command = {
-        "python": [sys.executable, EXAMPLES / "python/score_checkout.py", cluster.get_url()],
-        "javascript": [
-            "node",
-            EXAMPLES / "javascript/score_checkout.js",
-            "neo4j://" + cluster.get_nodes("gateway")[0]["bolt"],
-        ],
-    }[language]
+@pytest.mark.skipif(SOURCE_TREE != REPOSITORY, reason="earlier releases have other scorers")
+@pytest.mark.parametrize(
+    "program",
+    [[sys.executable, "python/score_checkout.py"], ["node", "javascript/score_checkout.js"]],
+)
+def test_scorer_includes_its_own_event(cluster: Cluster, program: list[str]) -> None:
+    # The first URL is refused, so each score needs a retry.
+    with socket.socket() as unused_socket:
+        unused_socket.bind(("127.0.0.1", 0))
+        urls = f"http://127.0.0.1:{unused_socket.getsockname()[1]},{cluster.get_url()}"
+
+        def fetch_decision(*arguments: str) -> str:
+            command = [*program, urls, *arguments]
+            output = subprocess.run(command, cwd=EXAMPLES, stdout=subprocess.PIPE).stdout
+            return json.loads(output)["decision"]
+
+        assert fetch_decision("first", "c", "d") == "review"
+        options = ["--url", cluster.get_url()]
+        run_command("schema", EXAMPLES / "quickstart/schema.json", *options)
+        run_command("query-set", "put", "checkout", EXAMPLES / "quickstart/checkout.json", *options)
+        client = cluster.create_client()
+        flag = upsert_node(("Account", 1), flagged_at=int(time.time() * 1000))
+        client.append_events([flag, upsert_edge("USED", ("Account", 1), ("Device", "d"))])
+        assert fetch_decision("second", "c", "other-device") == "approve"
+        assert fetch_decision("third", "c", "d") == "decline"
+
+
+# The scorers that take a stream position: the Bolt one, and both of an earlier release.
+POSITION_SCORERS = (
+    ["javascript/score_over_bolt.js"]
+    if SOURCE_TREE == REPOSITORY
+    else ["python/score_checkout.py", "javascript/score_checkout.js"]
+)
+
+
+@pytest.mark.parametrize("path", POSITION_SCORERS)
+def test_scorer_includes_the_event_just_sent(cluster, path):
+    command = [sys.executable, EXAMPLES / path, cluster.get_url()]
+    if path.endswith(".js"):
+        command = ["node", EXAMPLES / path, "neo4j://" + cluster.get_nodes("gateway")[0]["bolt"]]
 
     def fetch_decision(*arguments: str) -> str:
         return json.loads(subprocess.run([*command, *arguments], stdout=subprocess.PIPE).stdout)[

@@ -12,7 +12,7 @@ import pytest
 
 from clients.test_bolt_protocol import PULL, RUN, SUCCESS, BoltConnection
 from harness.client import Client, wait_until
-from harness.cluster import Cluster
+from harness.cluster import Cluster, run_command
 
 ADMIN_TOKEN, REVOKED_TOKEN = "admin-token-0123456789", "revoked-token-0123456789"
 
@@ -103,3 +103,25 @@ def test_stalled_checkpoint_does_not_delay_a_revocation(cluster: Cluster) -> Non
         wait_until(is_checkpoint_stalled, "stalled checkpoint")
         write_tokens(cluster, "")
         wait_for_status(cluster, REVOKED_TOKEN, 401)
+
+
+def test_events_of_a_query_request_need_both_roles(cluster: Cluster) -> None:
+    def add_token(roles: str) -> Client:
+        options = ["--tokens", cluster.directory / "tokens", "--role", roles]
+        token = run_command("config", "add-token", *options).stdout.strip()
+        return Client(cluster.get_nodes("gateway")[0]["http"], token=token)
+
+    reader, producer, scorer = map(add_token, ["read", "ingest", "read,ingest"])
+    wait_until(lambda: scorer.post_query("RETURN 1").status == 200, "reloaded tokens")
+    # The second body is parsed on another thread.
+    for padding in ("", "x" * 200_000):
+        request = {"queries": [], "params": {"padding": padding}, "events": [{"op": "noop"}]}
+        request |= {"request_id": f"r{len(padding)}", "request_time": int(time.time() * 1000)}
+        replies = [
+            client.send_request("POST", "/v1/queries", request)
+            for client in (reader, producer, scorer)
+        ]
+        assert [reply.status for reply in replies] == [403, 403, 200]
+        assert replies[2].body["skipped_count"] == 0
+    for method, path in [("GET", "/v1/query-statistics"), ("PUT", "/v1/query-sets/checkout")]:
+        assert scorer.send_request(method, path).status == 403

@@ -1,5 +1,6 @@
 """Events and schema changes that release 0.2.1 cannot apply wait for the end of an upgrade."""
 
+import time
 from pathlib import Path
 from typing import Callable
 
@@ -19,12 +20,18 @@ def test_new_features_are_refused_until_the_version_is_raised(
         schema = {"nodes": {"Card": LABEL | fields}}
         return client.send_request("PUT", "/v1/schema?allow_data_loss=true", schema)
 
+    checkout = {"queries": [], "events": [{"op": "noop"}], "request_id": "r"}
+
     def use_features() -> list[Reply]:
         return [
             put_label(index=[]),
             put_label(merge={"risk": "max"}),
             client.post_events("a", [suppress_node(EMPTY_CARD)], 1),
             client.post_events("b", [make_conditional(upsert_node(CARD, risk=1))], 1),
+            client.send_request("PUT", "/v1/query-sets/s", {"queries": [{"query": "RETURN 1"}]}),
+            client.send_request(
+                "POST", "/v1/queries", checkout | {"request_time": int(time.time() * 1000)}
+            ),
         ]
 
     cluster = start_cluster(partitions=1, replicas=1, sequencers=1)
@@ -44,5 +51,5 @@ def test_new_features_are_refused_until_the_version_is_raised(
     for node in cluster.get_nodes("sequencer") + cluster.get_nodes("storage"):
         restart_node(cluster, node["id"])
     wait_until(lambda: get_cluster_version(cluster) >= 4, "raised version")
-    assert [reply.status for reply in use_features()] == 4 * [200]
+    assert [reply.status for reply in use_features()] == 6 * [200]
     assert client.fetch_rows("MATCH (c:Card) RETURN c.id, c.risk") == [["c", 5]]

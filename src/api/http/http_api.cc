@@ -61,11 +61,13 @@ class ApiSession final : public HttpSession {
     if (!parameters) return responder.send_error(parameters.get_error());
     is_served_locally_ = !(*route)->is_forwarded;
     if (has_large_reply(**route)) responder.pause_until_response();
-    RouteCall call{request, *std::move(parameters), session_};
+    const auto authorize_role = [&](AccessRole role) {
+      return access_control_.authorize_token(find_bearer_token(request), role);
+    };
+    RouteCall call{request, *std::move(parameters), session_, false, authorize_role};
     call.is_admin =
         ((*route)->pattern.starts_with("/v1/sources") || (*route)->pattern == "/v1/status") &&
-        (!access_control_.is_enabled() ||
-         access_control_.authorize_token(find_bearer_token(request), AccessRole::kAdmin));
+        authorize_role(AccessRole::kAdmin);
     (*route)->handler(call, std::move(responder));
   }
 
@@ -98,6 +100,8 @@ HttpApi::HttpApi(Gateway& gateway, const AccessControl& access_control)
     : access_control_(access_control), loop_(gateway.get_loop()) {
   add_query_routes(router_, gateway.get_frontend(), buffer_usage_);
   add_running_query_routes(router_, gateway);
+  add_query_set_routes(router_, gateway);
+  add_query_statistics_routes(router_, gateway);
   add_stream_routes(router_, gateway);
   add_schema_routes(router_, gateway);
   add_clock_routes(router_, gateway);

@@ -21,16 +21,20 @@ std::optional<std::string_view> HttpRequest::find_header(std::string_view name) 
   return std::nullopt;
 }
 
-HttpResponse make_error_response(const Error& error) {
-  HttpResponse response{.status = get_http_status(error.code)};
-  JsonWriter writer(response.body);
-  writer.begin_object().write_key("error").begin_object();
+JsonWriter& write_error_field(JsonWriter& writer, const Error& error) {
+  writer.write_key("error").begin_object();
   writer.write_key("code").write_string(get_error_name(error.code));
   writer.write_key("message").write_string(error.message);
   writer.write_key("retryable").write_bool(is_retryable(error.code));
   for (const ErrorField& field : error.fields)
     writer.write_key(field.name).write_integer(field.value);
-  writer.end_object().end_object();
+  return writer.end_object();
+}
+
+HttpResponse make_error_response(const Error& error) {
+  HttpResponse response{.status = get_http_status(error.code)};
+  JsonWriter writer(response.body);
+  write_error_field(writer.begin_object(), error).end_object();
   if (error.code == ErrorCode::kThrottled) response.headers.emplace_back("Retry-After", "1");
   if (error.code == ErrorCode::kUnauthenticated) {
     response.headers.emplace_back("WWW-Authenticate", "Bearer");

@@ -7,6 +7,7 @@
 #include <utility>
 #include <vector>
 
+#include "base/json_writer.h"
 #include "base/result.h"
 #include "base/time.h"
 
@@ -34,6 +35,8 @@ struct HttpResponse {
   HttpFields headers;  // Additional headers. Control characters in values are replaced.
 };
 
+// Writes the field "error" of the public interface into an open object.
+JsonWriter& write_error_field(JsonWriter& writer, const Error& error);
 // The JSON error of the public interface with its status, and Retry-After or WWW-Authenticate.
 HttpResponse make_error_response(const Error& error);
 

@@ -3,6 +3,7 @@
 #pragma once
 
 #include <absl/functional/any_invocable.h>
+#include <absl/functional/function_ref.h>
 
 #include <initializer_list>
 #include <map>
@@ -25,6 +26,8 @@ struct RouteCall {
   std::vector<std::string> path_parameters;
   const SessionPtr& session;  // Null in a forwarded call.
   bool is_admin = false;      // Set only for the status and sources. True without tokens.
+  // Checks the request's token for a further role. Absent in a forwarded call.
+  std::optional<absl::FunctionRef<Status(AccessRole)>> authorize_role;
 };
 
 using RouteHandler = absl::AnyInvocable<void(RouteCall& call, HttpResponder responder) const>;

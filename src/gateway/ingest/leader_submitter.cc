@@ -177,8 +177,13 @@ void LeaderSubmitter::handle_reply(ServerId sender, SubmitReply reply) {
   submission.send_end_offset.reset();
   if (reply.outcome == SubmitOutcome::kAccepted) {
     BatchDetails details = std::move(reply.details.value).value_or(BatchDetails());
-    return finish_submission(id, Acceptance{reply.epoch, reply.position, reply.skipped_count,
-                                            details.replay_sums, std::move(details.suppression)});
+    return finish_submission(id, Acceptance{reply.epoch,
+                                            reply.position,
+                                            reply.skipped_count,
+                                            details.replay_sums,
+                                            std::move(details.suppression),
+                                            {},
+                                            std::move(details.request_outcomes)});
   }
   if (reply.outcome != SubmitOutcome::kRefused || !reply.error) {
     // A late refusal may concern a copy that was sent to an earlier term of the same leader.

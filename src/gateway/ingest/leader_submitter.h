@@ -23,6 +23,7 @@ struct Acceptance {
   std::optional<ReplaySums> replay_sums;         // Of those events.
   std::optional<SuppressionReport> suppression;  // Absent if no upsert can have been suppressed.
   std::string new_records;                       // With `suppression`: those that were not skipped.
+  std::vector<RequestOutcome> request_outcomes;  // See BatchDetails.
 };
 
 using AcceptanceCallback = absl::AnyInvocable<void(Result<Acceptance>)>;

@@ -73,6 +73,7 @@ void PendingRequest::end_request(bool is_failed) {
   }
   session = nullptr;
   options = {};
+  if (preparation.has_work()) preparation = {};
   wait_cause = EpochOutcome::kAwaitingContact;
   result_bytes = 0;
   compiling_count = 0;

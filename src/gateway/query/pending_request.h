@@ -10,6 +10,7 @@
 
 #include "gateway/freshness/freshness_monitor.h"
 #include "gateway/query/query_types.h"
+#include "gateway/scorer/request_preparation.h"
 
 namespace epochgraph {
 
@@ -43,6 +44,8 @@ struct PendingRequest {
   std::vector<PendingStatement> statements;
   std::size_t statement_count = 0;
   std::size_t input_bytes = 0;
+  std::size_t admitted_count = 0;  // The first `statement_count`; a query set may change.
+  RequestPreparation preparation;
   bool is_label_always_reported = false;
   MonotonicTime receive_time;
   Epoch process_closed_epoch;  // At `receive_time`.

@@ -20,6 +20,7 @@ std::size_t compute_input_bytes(const QueryRequest& input) {
     byte_count +=
         statement.text.size() + statement.name.size() + statement.parameters.get_byte_size();
   }
+  if (input.events) byte_count += input.events->json.size();
   for (const StreamSeq& position : input.options.min_positions) {
     byte_count += sizeof(position) + position.stream.size();
   }
@@ -64,6 +65,13 @@ Status QueryAdmission::check_request(const QueryRequest& input, std::size_t inpu
     return make_error(
         ErrorCode::kInvalidRequest,
         "at_epoch cannot be combined with min_epoch, min_positions or max_staleness_ms");
+  }
+  if (input.events && options.at_epoch)
+    return make_error(ErrorCode::kInvalidRequest, "at_epoch cannot be combined with events");
+  if (input.events && std::ssize(input.events->json) > settings_.max_request_events_bytes) {
+    return make_error(ErrorCode::kRequestTooLarge,
+                      "the events have {} bytes; max_request_events_bytes is {}",
+                      input.events->json.size(), settings_.max_request_events_bytes);
   }
   if (std::ssize(input.statements) > settings_.max_statements_per_request) {
     return make_error(ErrorCode::kLimitExceeded,

@@ -45,7 +45,7 @@ bool has_undeclared_property(const Result<StatementResult>& result) {
 QueryCoordinator::QueryCoordinator(EventLoop& loop, const GatewaySettings& settings,
                                    ClusterView& view, FreshnessMonitor& freshness,
                                    ReadDispatcher& dispatcher, ConcurrencyLimit& concurrency_limit,
-                                   const SharedQueryLoad& load, QueryMetrics& metrics)
+                                   const SharedGatewayState& shared, QueryMetrics& metrics)
     : loop_(loop),
       settings_(settings),
       view_(view),
@@ -57,8 +57,9 @@ QueryCoordinator::QueryCoordinator(EventLoop& loop, const GatewaySettings& setti
               [this](std::uint64_t id, std::size_t index, Result<StatementResult> result) {
                 handle_statement_result(id, index, std::move(result));
               }),
-      admission_(settings, runner_, load) {
-  runner_.share_limits_with(load);
+      admission_(settings, runner_, shared.query_load),
+      preparer_(loop, view, shared, requests_, [this] { retry_waiting_requests(); }) {
+  runner_.share_limits_with(shared.query_load);
   view_.add_listener([this] { retry_waiting_requests(); });
   freshness_.set_witness_listener([this] { resume_witnessed_requests(); });
 }
@@ -77,6 +78,7 @@ bool QueryCoordinator::refuse_before_parsing(const Session& session) {
 void QueryCoordinator::execute_queries(QueryRequest& input, QueryCallback& callback) {
   if (input.session) input.session->set_last_timeout(input.options.timeout);
   const MonotonicTime now = loop_.get_time();
+  QuerySetPtr query_set = preparer_.expand_query_set(input);
   const std::size_t input_bytes = compute_input_bytes(input);
   if (const Status status = admission_.admit_request(input, input_bytes, now); !status) {
     metrics_.query_count += input.statements.size();
@@ -98,7 +100,7 @@ void QueryCoordinator::execute_queries(QueryRequest& input, QueryCallback& callb
   request.receive_time = now;
   request.age = freshness_.begin_query(now);
   request.input_bytes = input_bytes;
-  request.statement_count = input.statements.size();
+  request.statement_count = request.admitted_count = input.statements.size();
   request.statements.resize(std::max(request.statements.size(), request.statement_count));
   for (std::size_t index = 0; index < request.statement_count; ++index) {
     Statement& source = input.statements[index];
@@ -110,6 +112,7 @@ void QueryCoordinator::execute_queries(QueryRequest& input, QueryCallback& callb
   }
   schedule_expiry(request.response.deadline, now);
   begin_synchronization(request, now);
+  preparer_.begin_request(id, input, std::move(query_set), request);
 
   const bool is_held_back = request.is_ordered() && request.session->has_waiting_requests();
   if (!is_held_back && try_start_request(id, request, now)) return;
@@ -140,11 +143,15 @@ bool QueryCoordinator::is_view_behind(const Request& request, MonotonicTime now)
 bool QueryCoordinator::try_start_request(std::uint64_t id, Request& request, MonotonicTime now) {
   if (is_view_behind(request, now)) return false;
   if (request.compiling_count > 0) return false;
+  const Result<bool> is_prepared = preparer_.advance_request(id, request);
+  if (!is_prepared) abort_request(id, request, is_prepared.get_error());
+  if (!is_prepared || !*is_prepared) return !is_prepared;
   const TimelineView& timeline = view_.get_timeline();
   const Epoch session_epoch = request.is_ordered() ? request.session->get_min_epoch() : Epoch();
   const EpochChoice choice = freshness_.choose_epoch(request.age, request.options, session_epoch,
                                                      dispatcher_.get_newest_applied_time(), now);
   if (choice.outcome == EpochOutcome::kChosen) {
+    if (request.response.receipt && !choice.is_closed) return false;
     compile_statements(id, request, choice.entry->catalog);
     if (request.compiling_count > 0 || needs_newer_catalog(request)) return false;
     start_statements(id, request, choice, now);
@@ -492,7 +499,7 @@ MonotonicTime QueryCoordinator::expire_statements(std::uint64_t id, Request& req
 void QueryCoordinator::abort_request(std::uint64_t id, Request& request,
                                      const std::optional<Error>& error) {
   if (!request.has_epoch()) {
-    const Error request_error = error ? *error : describe_wait_timeout(request, view_);
+    const Error request_error = error ? *error : preparer_.describe_timeout(request);
     return finish_request(id, request, &request_error);
   }
   for (std::size_t index = 0; index < request.statement_count; ++index) {
@@ -539,7 +546,7 @@ void QueryCoordinator::finish_request(std::uint64_t id, Request& request, const 
     slow_query_log_.log_query(request.statements[0].text, elapsed, request.response, error, now);
   }
 
-  admission_.release_request(request.statement_count, request.input_bytes);
+  admission_.release_request(request.admitted_count, request.input_bytes);
   request.end_request(error != nullptr);
   QueryCallback callback = std::move(request.callback);
   QueryResponse response = std::move(request.response);

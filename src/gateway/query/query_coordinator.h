@@ -13,6 +13,7 @@
 #include "gateway/query/session.h"
 #include "gateway/query/slow_query_log.h"
 #include "gateway/query/statement_runner.h"
+#include "gateway/scorer/request_preparer.h"
 #include "query/plan/plan_compiler.h"
 
 namespace epochgraph {
@@ -21,7 +22,7 @@ class QueryCoordinator {
  public:
   QueryCoordinator(EventLoop& loop, const GatewaySettings& settings, ClusterView& view,
                    FreshnessMonitor& freshness, ReadDispatcher& dispatcher,
-                   ConcurrencyLimit& concurrency_limit, const SharedQueryLoad& load,
+                   ConcurrencyLimit& concurrency_limit, const SharedGatewayState& shared,
                    QueryMetrics& metrics);
 
   void set_statement_observer(StatementObserver observer) { observer_ = std::move(observer); }
@@ -84,6 +85,7 @@ class QueryCoordinator {
   SlowQueryLog slow_query_log_;
   StatementObserver observer_;
   SlotPool<Request> requests_{loop_.generate_random()};  // The ids differ between workers.
+  RequestPreparer preparer_;
 
   std::vector<std::uint64_t> witness_waiting_ids_;  // May include ended requests.
   std::vector<std::uint64_t> waiting_ids_;          // In arrival order; may include ended requests.

@@ -72,6 +72,22 @@ struct StatementRecord {
 // Called on the event loop, before the request's callback.
 using StatementObserver = absl::AnyInvocable<void(const StatementRecord&)>;
 
+// Events that are applied, exactly once for `request_id`, before a request's statements run.
+struct RequestEvents {
+  std::string json;  // A non-empty array of events without seq.
+  std::string request_id;
+  TimestampMs request_time = 0;
+};
+
+// The acknowledgement of RequestEvents.
+struct EventReceipt {
+  std::uint64_t position = 0;       // Of the last event, in kRequestStream.
+  std::uint64_t skipped_count = 0;  // All events, if an earlier attempt has applied them.
+  std::optional<std::uint64_t> suppressed_count;  // Absent if it is unknown.
+};
+
+struct QuerySet;
+
 struct QueryRequest {
   // All read one epoch. With no statement the request only resolves an epoch, which a
   // transaction then passes as `at_epoch`.
@@ -83,6 +99,10 @@ struct QueryRequest {
   bool is_label_always_reported = false;
   // When the request reached this process; the timeout counts from here. Default: now.
   std::optional<MonotonicTime> arrival_time;
+  // If not empty, `statements` is, and the set's queries run with `query_set_parameters`.
+  std::string query_set_name;
+  Value query_set_parameters;
+  std::optional<RequestEvents> events;
 };
 
 struct SnapshotLabel {
@@ -107,7 +127,9 @@ struct QueryResponse {
   SnapshotLabel label;
   // One for each statement.
   absl::InlinedVector<Result<StatementResult>, 1> results;
-  MonotonicTime deadline;  // For a caller that takes long to encode the results.
+  MonotonicTime deadline;                     // For a caller that takes long to encode the results.
+  std::shared_ptr<const QuerySet> query_set;  // The definition that ran, if the request named one.
+  std::optional<EventReceipt> receipt;
 };
 
 // Fails if no epoch could be chosen. A statement's own error is in QueryResponse::results.

@@ -17,7 +17,9 @@ namespace {
 constexpr std::size_t kMaxListedNameCount = 10;
 constexpr Duration kMaxHealthyLag = 2s;
 // In the status, and in the metrics, where each stream has four series.
-constexpr std::size_t kMaxListedStreamCount = 1000;
+constexpr std::size_t kMaxListedStreamCount = 100;
+// With a prefix, and among which the listed ones are selected.
+constexpr std::size_t kMaxExaminedStreamCount = 1000;
 
 std::string get_state_name(ReplicaState state) {
   if (state == ReplicaState::kServing) return "serving";
@@ -43,26 +45,38 @@ StreamSummary summarize_stream(const std::string& name, const StreamHistory& his
   return stream;
 }
 
-// Without `prefix`, the most recently advanced streams. Those with an error are always included.
+// Of the streams that advanced last, those with the most events. Short-lived streams then neither
+// displace a main one nor keep creating series.
+std::vector<const StreamHistories::value_type*> select_main_streams(const EpochTimeline& timeline) {
+  auto streams = timeline.list_recent_streams(kMaxExaminedStreamCount);
+  if (streams.size() <= kMaxListedStreamCount) return streams;
+  std::ranges::stable_sort(streams, std::greater(),
+                           [](const auto* entry) { return entry->second.back().position; });
+  streams.resize(kMaxListedStreamCount);
+  return streams;
+}
+
+// Without `prefix`, the main streams. As many with an error are added.
 std::vector<StreamSummary> summarize_streams(const EpochTimeline& timeline,
                                              const Ingester::StreamErrors& errors,
                                              std::string_view prefix, MonotonicTime now) {
   const StreamHistories& histories = timeline.get_streams();
   std::set<std::string_view> names;
   if (prefix.empty()) {
-    for (const auto* entry : timeline.list_recent_streams(kMaxListedStreamCount)) {
+    for (const auto* entry : select_main_streams(timeline)) {
       names.insert(entry->first);
     }
   } else {
     for (auto entry = histories.lower_bound(prefix);
          entry != histories.end() && entry->first.starts_with(prefix) &&
-         names.size() < kMaxListedStreamCount;
+         names.size() < kMaxExaminedStreamCount;
          ++entry) {
       names.insert(entry->first);
     }
   }
+  const std::size_t max_count = names.size() + kMaxListedStreamCount;
   for (const auto& [name, error] : errors) {
-    if (name.starts_with(prefix)) names.insert(name);
+    if (name.starts_with(prefix) && names.size() < max_count) names.insert(name);
   }
   std::vector<StreamSummary> streams;
   for (const std::string_view name : names) {
@@ -354,7 +368,9 @@ void write_view_metrics(const ClusterFollower& follower, const FreshnessMonitor&
          {"state",
           replica.state == ReplicaState::kServing ? "lagging" : get_state_name(replica.state)}});
   }
-  for (const auto* entry : timeline.list_recent_streams(kMaxListedStreamCount)) {
+  writer.add_gauge("streams", "All streams; at most 100 have series of their own.",
+                   timeline.get_streams().size());
+  for (const auto* entry : select_main_streams(timeline)) {
     const auto& [name, history] = *entry;
     if (name.starts_with(kRestoreStreamPrefix)) continue;
     const StreamSummary stream = summarize_stream(name, history, timeline, now);

@@ -4,6 +4,7 @@
 #include <ranges>
 
 #include "base/defect.h"
+#include "gateway/scorer/query_set.h"
 #include "rpc/metadata/restore_record.h"
 #include "rpc/metadata/unconfirmed_time.h"
 
@@ -17,6 +18,7 @@ bool EpochTimeline::apply_update(FeedUpdate update, MonotonicTime now) {
     streams_ = writable_streams_ = std::make_shared<SharedStreams>();
     only_stream_.clear();
     metadata_ = {};
+    query_sets_ = nullptr;
     changes_.clear();
     closed_index_ = 0;
     append_epoch(*update.base, now);
@@ -44,13 +46,15 @@ TimelineChanges EpochTimeline::export_changes() {
           .streams = streams_,
           .only_stream = only_stream_,
           .restore_record = restore_record_,
-          .health = health_};
+          .health = health_,
+          .query_sets = query_sets_};
 }
 
 void EpochTimeline::append_epoch(EpochSummary& summary, MonotonicTime now) {
   const bool is_empty = !summary.catalog && summary.metadata.empty() && summary.positions.empty();
   if (summary.catalog) newest_catalog_ = std::make_shared<Catalog>(*std::move(summary.catalog));
   auto watermarks = has_history() ? entries_.back().watermarks : nullptr;
+  query_sets_ = apply_query_set_updates(std::move(query_sets_), summary.metadata);
   for (MetadataUpdate& update : summary.metadata) metadata_.apply_update(std::move(update));
   if (!watermarks || !summary.metadata.empty()) {
     watermarks = SourceWatermarks::read_metadata(metadata_, watermarks);

@@ -94,6 +94,10 @@ Status check_restore_allows_ingestion(const TimelineView& timeline, std::string_
 }
 
 Status check_stream_is_unreserved(std::string_view stream) {
+  if (stream == kRequestStream) {
+    return make_error(ErrorCode::kInvalidRequest,
+                      "the stream {} is reserved for the events of POST /v1/queries", stream);
+  }
   if (!stream.starts_with(kRestoreStreamPrefix)) return {};
   return make_error(ErrorCode::kInvalidRequest,
                     "the stream name prefix {} is reserved for restores", kRestoreStreamPrefix);

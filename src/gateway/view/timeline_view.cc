@@ -43,6 +43,7 @@ void TimelineView::apply_changes(const TimelineChanges& changes, MonotonicTime n
   only_stream_ = changes.only_stream;
   restore_record_ = changes.restore_record;
   health_ = changes.health;
+  query_sets_ = changes.query_sets;
 }
 
 void TimelineView::advance_closed_epoch(Epoch epoch) {

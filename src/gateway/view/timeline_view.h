@@ -28,6 +28,8 @@
 
 namespace epochgraph {
 
+struct QuerySetTable;
+
 struct TimelineEntry {
   Epoch epoch;
   TimestampMs timestamp = 0;
@@ -77,6 +79,7 @@ struct TimelineChanges {
   std::string only_stream;
   std::optional<std::string> restore_record;
   std::shared_ptr<const ClusterHealth> health;
+  std::shared_ptr<const QuerySetTable> query_sets;
 };
 
 class TimelineView {
@@ -127,6 +130,8 @@ class TimelineView {
   const std::string& get_only_stream() const { return only_stream_; }
   // The value of kRestoreRecordKey at the newest epoch.
   const std::optional<std::string>& get_restore_record() const { return restore_record_; }
+  // At the newest epoch. May be null.
+  const std::shared_ptr<const QuerySetTable>& get_query_sets() const { return query_sets_; }
 
  private:
   friend class EpochTimeline;
@@ -140,6 +145,7 @@ class TimelineView {
   std::shared_ptr<const SharedStreams> streams_ = std::make_shared<SharedStreams>();
   std::string only_stream_;
   std::optional<std::string> restore_record_;
+  std::shared_ptr<const QuerySetTable> query_sets_;
   std::shared_ptr<const ClusterHealth> health_ = std::make_shared<ClusterHealth>();
 };
 

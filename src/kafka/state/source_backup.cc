@@ -5,6 +5,7 @@
 
 #include "kafka/mapping/mapping_migration.h"
 #include "kafka/state/client_properties.h"
+#include "rpc/metadata/query_set_keys.h"
 #include "rpc/metadata/recovery_record.h"
 #include "rpc/stream_state_messages.h"
 
@@ -63,7 +64,8 @@ Status redact_source_metadata(Updates& metadata) {
   return {};
 }
 
-bool is_restorable_source_key(std::string_view key) {
+bool is_restorable_key(std::string_view key) {
+  if (key.starts_with(kQuerySetPrefix) || key == kBackupRequestTimeKey) return true;
   return key.starts_with(kSourceMetadataPrefix) && key != kLossCausesKey &&
          !key.starts_with(kSourceLeasePrefix) && !key.starts_with(make_progress_key("")) &&
          !key.starts_with(make_watermark_key(""));

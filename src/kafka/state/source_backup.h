@@ -12,8 +12,9 @@ namespace epochgraph {
 
 // Removes the secrets from each definition in `metadata`.
 Status redact_source_metadata(std::vector<MetadataUpdate>& metadata);
-// False for leases, progress and watermarks, and for keys that belong to no source.
-bool is_restorable_source_key(std::string_view key);
+// True for query sets, kBackupRequestTimeKey, and the keys of sources except leases, progress and
+// watermarks.
+bool is_restorable_key(std::string_view key);
 // For each source in `metadata` that is not deleted, the body of a PUT that resumes it.
 Result<std::map<std::string, std::string>> format_saved_definitions(
     const std::vector<MetadataUpdate>& metadata);

@@ -1,6 +1,7 @@
 #include "sequencer/admission/stream_state_pager.h"
 
 #include "base/codec.h"
+#include "rpc/metadata/query_set_keys.h"
 
 namespace epochgraph {
 namespace {
@@ -33,17 +34,25 @@ std::optional<StreamStatePage> StreamStatePager::read_page(const ReplicatedState
       });
   if (const std::optional<std::string>& last_key = cursor.last_source_key.value) {
     std::vector<MetadataUpdate>& entries = page.source_metadata.value.emplace();
+    if (last_key->empty()) {
+      if (std::optional<MetadataUpdate> entry = state.make_backup_request_time())
+        entries.push_back(*std::move(entry));
+    }
     bool is_page_full = false;
-    state.metadata.visit_entries_from(
-        std::max(*last_key + '\0', std::string(kSourceMetadataPrefix)),
-        [&](const std::string& key, const raft::SharedBytes& value) {
-          if (!key.starts_with(kSourceMetadataPrefix)) return false;
-          is_page_full = byte_count >= kStreamStatePageBytes;
-          if (is_page_full) return false;
-          entries.push_back({key, std::string(value.get_view())});
-          byte_count += key.size() + value.get_view().size();
-          return true;
-        });
+    static_assert(kBackupRequestTimeKey < kQuerySetPrefix &&
+                  kQuerySetPrefix < kSourceMetadataPrefix);
+    for (const std::string_view prefix : {kQuerySetPrefix, kSourceMetadataPrefix}) {
+      state.metadata.visit_entries_from(
+          std::max(*last_key + '\0', std::string(prefix)),
+          [&](const std::string& key, const raft::SharedBytes& value) {
+            if (!key.starts_with(prefix)) return false;
+            is_page_full = byte_count >= kStreamStatePageBytes;
+            if (is_page_full) return false;
+            entries.push_back({key, std::string(value.get_view())});
+            byte_count += key.size() + value.get_view().size();
+            return true;
+          });
+    }
     page.is_last = page.is_last && !is_page_full;
   }
 

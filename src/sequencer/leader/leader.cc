@@ -6,7 +6,6 @@
 
 #include "format/position_slice.h"
 #include "model/record.h"
-#include "rpc/metadata/unconfirmed_time.h"
 #include "sequencer/admission/resource_limits.h"
 #include "sequencer/clock/relative_deadlines.h"
 #include "sequencer/feed/position_slicer.h"
@@ -51,11 +50,14 @@ Leader::Leader(const LeaderDependencies& dependencies)
 }
 
 void Leader::handle_batch(const GatewayRoute& route, SubmitBatch batch) {
-  const Schema& schema = history.get_catalog().schema;
-  Status status = tail_.clock.check_edge_times(batch.records, schema);
-  if (status && tail_.metadata.find_value(kUnconfirmedTimeKey))
-    status = tail_.clock.check_edge_lifetimes(schema);
-  if (!status) return send_reply(make_refusal({route, batch.request_id}, status.get_error()));
+  const RequestOrigin origin{route, batch.request_id};
+  if (batch.validation.value && !batch.validation.value->requests.empty()) {
+    const Status status = requests_.add_batch(origin, std::move(batch), context.loop.get_time());
+    if (!status) send_reply(make_refusal(origin, status.get_error()));
+    return;
+  }
+  const Status status = tail_.check_record_times(batch.records, history.get_catalog().schema);
+  if (!status) return send_reply(make_refusal(origin, status.get_error()));
   has_received_large_batch_ = has_received_large_batch_ || batch.records.size() >= kLargeBatchBytes;
   Status catalog_status =
       is_ready() ? memory_checker_.check_split_deletes(batch.records, get_growth_bytes() == 0)
@@ -125,7 +127,10 @@ void Leader::handle_commit() {
     if (state.catalog->has_suppressions && !request.stream.empty())
       details.suppression = {{state.timestamp, state.catalog->confirmed_gap_ms},
                              std::move(request.suppressed_indexes)};
-    if (details.replay_sums || details.suppression) reply.details.value = std::move(details);
+    if (request.has_request_outcomes)
+      details.request_outcomes = requests_.take_outcomes(request.origin);
+    if (details.replay_sums || details.suppression || request.has_request_outcomes)
+      reply.details.value = std::move(details);
     send_reply({request.origin.route, std::move(reply)});
   }
   counters.commit_latency.record_duration(commit_time_ - tail_.sealed.front().seal_time);
@@ -188,6 +193,7 @@ std::optional<MonotonicTime> Leader::run_pending_work() {
         },
         now);
   }
+  expire_requests(now);
   for (AddressedReply& reply : batches_.take_replies()) send_reply(std::move(reply));
   return next_seal_time;
 }
@@ -271,15 +277,18 @@ void Leader::update_limits(MonotonicTime now) {
 void Leader::admit_batches(MonotonicTime now) {
   batches_.check_batches();
   if (tail_.is_loading()) return;
-  while (batches_.has_admissible_batch() && !tail_.is_epoch_full()) {
+  while ((requests_.has_held_batch() || batches_.has_admissible_batch()) &&
+         !tail_.is_epoch_full()) {
     if (get_end_offset() >= limits_.any_batch.end_offset) {
       last_throttle_.emplace(limits_.any_batch, now);
       return;
     }
     // The member's next iteration, within 10 ms, tries again.
     if (catch_up_pacer_.compute_admission_time(get_end_offset(), now) > now) return;
-    std::optional<AdmittedBatch> batch =
-        batches_.admit_batch(limits_.compute_room(get_end_offset()));
+    const BatchRoom room = limits_.compute_room(get_end_offset());
+    std::optional<AdmittedBatch> batch = requests_.admit_batch(room, get_growth_bytes() == 0);
+    const bool has_request_outcomes = batch.has_value();
+    if (!batch) batch = batches_.admit_batch(room);
     if (!batch) return;
     throttle_.charge_batch(get_end_offset() - tail_.open.byte_count, batch->cost, limits_);
     ++counters.admitted_batch_count;
@@ -289,10 +298,23 @@ void Leader::admit_batches(MonotonicTime now) {
     tail_.open.position_byte_count += count_position_bytes(batch->stream, batch->metadata);
     tail_.open.broadcast_byte_count += kBroadcastWeight * count_node_record_bytes(batch->records);
     tail_.add_metadata(std::move(batch->metadata));
-    tail_.open.requests.push_back({batch->origin, batch->stream, batch->skipped_count,
-                                   batch->replay_sums,
-                                   tail_.open.suppressions.add_batch(batch->records)});
-    tail_.open.batches.push_back(std::move(*batch));
+    tail_.open.requests.push_back(
+        {batch->origin, batch->stream, batch->skipped_count, batch->replay_sums,
+         tail_.open.suppressions.add_batch(batch->records), has_request_outcomes});
+    if (!has_request_outcomes || !batch->records.empty())
+      tail_.open.batches.push_back(std::move(*batch));
+  }
+}
+
+void Leader::expire_requests(MonotonicTime now) {
+  if (!is_ready() || !requests_.has_held_batch()) return;
+  const auto [cost, adds_data] = requests_.get_oldest_batch();
+  const bool is_blocked = !limits_.compute_room(get_end_offset()).has_room_for(cost, adds_data);
+  if (is_blocked) last_throttle_.emplace(limits_.find_tightest(cost, adds_data), now);
+  for (const RequestOrigin& origin : requests_.expire_batches(now)) {
+    send_reply(make_refusal(origin, make_error(ErrorCode::kThrottled, "ingestion is throttled: {}",
+                                               is_blocked ? describe_limit(limits_, cost, adds_data)
+                                                          : describe_limit(limits_.any_batch))));
   }
 }
 
@@ -377,6 +399,7 @@ bool Leader::seal_epoch(MonotonicTime now) {
   }
   if (is_ready()) admit_pages(entry);
   entry.surcharge = throttle_.take_epoch_surcharge();
+  entry.request_group = std::move(tail_.open.request_group);
   std::string payload;
   payload.reserve(tail_.open.byte_count + 2 * kBatchHeaderBytes);
   ByteWriter writer(payload);
@@ -417,6 +440,7 @@ void Leader::redirect_requests(const LeaderHint& hint) {
   for (const WaitingRequest& request : tail_.open.requests) origins.push_back(request.origin);
   for (const auto& command : commands_.get_waiting_commands()) origins.push_back(command.origin);
   for (const RequestOrigin& origin : batches_.list_held_requests()) origins.push_back(origin);
+  for (const RequestOrigin& origin : requests_.list_held_requests()) origins.push_back(origin);
   for (const RequestOrigin& origin : origins) {
     send_to_gateway(context.messenger, origin.route,
                     SubmitReply{.request_id = origin.request_id, .hint = hint});

@@ -16,6 +16,7 @@
 #include "sequencer/leader/probe_queue.h"
 #include "sequencer/log/epoch_pacer.h"
 #include "sequencer/membership/identity_records.h"
+#include "sequencer/requests/request_queue.h"
 
 namespace epochgraph {
 
@@ -66,6 +67,7 @@ class Leader : private LeaderDependencies {
   void update_follower_windows(MonotonicTime now);
   void update_limits(MonotonicTime now);
   void admit_batches(MonotonicTime now);
+  void expire_requests(MonotonicTime now);
   // Adds the next page of a promotion to `entry` if there is room, and charges it like a batch.
   void admit_pages(EpochEntry& entry);
   bool has_open_content() const;
@@ -89,6 +91,7 @@ class Leader : private LeaderDependencies {
   CatchUpPacer catch_up_pacer_;
   CatalogMemoryChecker memory_checker_;
   CommandExecutor commands_;
+  RequestQueue requests_{*this, tail_, batches_, memory_checker_};
   CatalogPlanner planner_;
   ProbeQueue probes_;
   BatchCostEstimator page_cost_estimator_;

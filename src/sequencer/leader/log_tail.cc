@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "format/position_slice.h"
+#include "rpc/metadata/unconfirmed_time.h"
 #include "sequencer/feed/position_slicer.h"
 #include "sequencer/leader/load_changes.h"
 
@@ -27,5 +28,10 @@ bool LogTail::is_epoch_full() const {
 }
 
 bool LogTail::is_loading() const { return is_load_epoch(get_open_catalog(), get_open_epoch()); }
+
+Status LogTail::check_record_times(std::string_view records, const Schema& schema) const {
+  RETURN_IF_ERROR(clock.check_edge_times(records, schema));
+  return metadata.find_value(kUnconfirmedTimeKey) ? clock.check_edge_lifetimes(schema) : Status();
+}
 
 }  // namespace epochgraph

@@ -19,6 +19,7 @@ struct WaitingRequest {
   std::uint64_t skipped_count = 0;
   std::optional<ReplaySums> replay_sums;
   std::vector<std::uint32_t> suppressed_indexes;  // See SuppressionReport.
+  bool has_request_outcomes = false;              // In the RequestQueue.
 };
 
 struct OpenEpoch {
@@ -34,6 +35,7 @@ struct OpenEpoch {
   MonotonicTime first_admission_time;
   std::uint64_t position_byte_count = 0;
   EpochSuppressions suppressions;
+  format::StoredRequestGroup request_group;
 };
 
 struct SealedEpoch {
@@ -55,6 +57,8 @@ struct LogTail {
   bool is_epoch_full() const;
   // See is_load_epoch.
   bool is_loading() const;
+  // Fails if the state of epoch time would make an edge of `records` expire at a wrong time.
+  Status check_record_times(std::string_view records, const Schema& schema) const;
 
   // These three are of the log's last entry, committed or not.
   Epoch last_epoch;

@@ -17,6 +17,7 @@ void EpochEntry::encode(ByteWriter& writer, ClusterVersion cluster_version) cons
                            convert_fields<std::vector<format::StoredBatch>>(batches)});
   if (version >= kFourthClusterVersion)
     encode_value(writer, convert_fields<format::StoredSurcharge>(surcharge));
+  if (!request_group.ids.empty()) encode_value(writer, request_group);
 }
 
 void EpochEntry::decode(ByteReader& reader) {
@@ -34,6 +35,7 @@ void EpochEntry::decode(ByteReader& reader) {
            convert_fields<std::vector<MetadataUpdate>>(stored.metadata),
            convert_fields<std::vector<LoggedBatch>>(stored.batches),
            convert_fields<Surcharge>(stored_surcharge)};
+  if (version >= kFourthClusterVersion && !reader.is_at_end()) decode_value(reader, request_group);
 }
 
 }  // namespace epochgraph

@@ -83,6 +83,7 @@ void EpochHistory::reset_to(raft::LogIndex index, ReplicatedState state, Monoton
       "the snapshot of epoch {} at index {} is not after epoch {} at index {}",
       state.position.epoch, index, get_last_epoch(), get_last_index());
   state_ = std::move(state);
+  request_index_.update_from(state_.request_ids);
   base_ = {index, std::make_shared<const ReplicatedState>(state_)};
   const std::uint64_t end_offset = records_.empty() ? 0 : records_.back().end_offset;
   records_ = {EpochRecord{.position = state_.position,
@@ -108,6 +109,7 @@ Status EpochHistory::apply_entry(std::string_view payload, MonotonicTime now) {
   RETURN_IF_ERROR(entry);
   const TimestampMs previous_timestamp = state_.timestamp;
   state_.apply_entry(*entry, payload);
+  request_index_.update_from(state_.request_ids);
 
   std::map<std::string_view, std::uint64_t> positions;
   bool has_records = false;
@@ -140,6 +142,16 @@ void EpochHistory::discard_expired_prefix() {
 }
 
 void EpochHistory::add_trim_point() {
+  // A log that cannot be trimmed would otherwise keep ids that no leader will look up again.
+  for (TrimPoint& point : trim_points_) {
+    if (point.state->request_ids.get_id_count() == 0 ||
+        point.state->timestamp >= state_.timestamp - RequestIdLog::kMaxRetentionMs) {
+      continue;
+    }
+    ReplicatedState state = *point.state;
+    state.request_ids = {};
+    point.state = std::make_shared<const ReplicatedState>(std::move(state));
+  }
   if (trim_points_.size() == kMaxTrimPointCount) {
     // Dropping the point with the closest neighbors keeps the rest evenly spread.
     const auto get_span = [&](std::size_t middle) {

@@ -59,6 +59,7 @@ class EpochHistory {
   Status apply_entry(std::string_view payload, MonotonicTime now);
 
   const ReplicatedState& get_state() const { return state_; }
+  const RequestIdIndex& get_request_index() const { return request_index_; }
   const Catalog& get_catalog() const { return *state_.catalog; }
   Epoch get_first_epoch() const { return records_.front().position.epoch; }
   Epoch get_last_epoch() const { return state_.position.epoch; }
@@ -111,6 +112,7 @@ class EpochHistory {
   const TimestampMs trim_interval_ms_;
   const std::uint64_t trim_interval_bytes_;
   ReplicatedState state_;
+  RequestIdIndex request_index_;
   TrimPoint base_;
   std::deque<EpochRecord> records_;
   std::deque<TrimPoint> trim_points_;

@@ -133,6 +133,13 @@ void decode_metadata(ByteReader& reader, ReplicatedState& state) {
   state.metadata_bytes = stored_metadata.byte_count;
 }
 
+void decode_request_group(ByteReader& reader, ReplicatedState& state) {
+  format::StoredRequestGroup group;
+  decode_value(reader, group);
+  if (group.ids.empty() || !has_fourth_version(state)) reader.mark_failed();
+  if (reader.is_ok()) state.request_ids.append_group(std::move(group));
+}
+
 }  // namespace
 
 std::uint64_t compute_chain_hash(std::uint64_t previous_hash, std::string_view payload) {
@@ -161,6 +168,8 @@ void ReplicatedState::apply_entry(const EpochEntry& entry, std::string_view payl
                   [&](StreamState& stream) { apply_batch(batch, *this, stream); });
     window_limit = evict_hashes(window_limit, batch.stream, *this);
   }
+  request_ids.discard_expired_groups(timestamp);
+  request_ids.append_group(entry.request_group);
 }
 
 std::uint64_t ReplicatedState::get_window_budget() const {
@@ -171,6 +180,16 @@ std::uint64_t ReplicatedState::get_window_budget() const {
 std::size_t ReplicatedState::compute_window_limit() const {
   return has_fourth_version(*this) ? window_usage.compute_size_limit(get_window_budget())
                                    : StreamState::kMaxWindowSize;
+}
+
+std::optional<MetadataUpdate> ReplicatedState::make_backup_request_time() const {
+  const std::string key(kBackupRequestTimeKey);
+  // After a restore, only later times are accepted.
+  if (const std::optional<TimestampMs> time = request_ids.find_max_request_time())
+    return MetadataUpdate{key, std::to_string(*time)};
+  const raft::SharedBytes* restored_time = metadata.find_value(key);
+  if (restored_time == nullptr) return std::nullopt;
+  return MetadataUpdate{key, std::string(restored_time->get_view())};
 }
 
 const StreamState& ReplicatedState::get_stream(std::string_view name) const {
@@ -203,6 +222,13 @@ Status ReplicatedState::encode_in_parts(
     stored_metadata.entries.emplace_back(key, value.get_view());
   });
   encode_value(writer, stored_metadata);
+  for (const RequestGroupPtr& group : request_ids.get_groups()) {
+    if (part.size() >= kPartBytes) {
+      RETURN_IF_ERROR(write_part(part));
+      part.clear();
+    }
+    encode_value(writer, *group);
+  }
   return write_part(part);
 }
 
@@ -218,6 +244,7 @@ void ReplicatedState::decode(ByteReader& reader) {
     decode_stream(reader, *this);
   }
   decode_metadata(reader, *this);
+  while (reader.is_ok() && !reader.is_at_end()) decode_request_group(reader, *this);
 }
 
 Result<ReplicatedState> ReplicatedState::decode_in_parts(
@@ -258,9 +285,11 @@ Result<ReplicatedState> ReplicatedState::decode_in_parts(
     RETURN_IF_ERROR(decode_next([&](ByteReader& reader) { decode_stream(reader, state); }));
   }
   RETURN_IF_ERROR(decode_next([&](ByteReader& reader) { decode_metadata(reader, state); }));
-  RETURN_IF_ERROR(fill_buffer(1));
-  if (!buffer.empty()) return make_error(ErrorCode::kDataLoss, "the snapshot has trailing bytes");
-  return state;
+  while (true) {
+    if (offset == buffer.size()) RETURN_IF_ERROR(fill_buffer(1));
+    if (buffer.empty()) return state;
+    RETURN_IF_ERROR(decode_next([&](ByteReader& reader) { decode_request_group(reader, state); }));
+  }
 }
 
 }  // namespace epochgraph

@@ -13,6 +13,7 @@
 #include "sequencer/admission/window_budget.h"
 #include "sequencer/log/copy_on_write_map.h"
 #include "sequencer/log/epoch_entry.h"
+#include "sequencer/requests/request_ids.h"
 
 namespace epochgraph {
 
@@ -31,6 +32,7 @@ struct ReplicatedState {
   std::uint64_t stream_bytes = 0;  // An upper estimate of the encoding of `streams`.
   WindowUsage window_usage;
   std::uint32_t drop_number = 0;  // The result of find_last_reverted_drop for the schema.
+  RequestIdLog request_ids;
 
   // `entry` is the decoded `payload`.
   void apply_entry(const EpochEntry& entry, std::string_view payload);
@@ -39,8 +41,13 @@ struct ReplicatedState {
   std::uint64_t get_window_budget() const;
   // No window of a stream is larger.
   std::size_t compute_window_limit() const;
+  // The entry kBackupRequestTimeKey for a backup of this state, if it needs one.
+  std::optional<MetadataUpdate> make_backup_request_time() const;
   // Without the catalog.
-  std::uint64_t estimate_snapshot_bytes() const { return metadata_bytes + stream_bytes; }
+  std::uint64_t estimate_snapshot_bytes() const {
+    return metadata_bytes + stream_bytes +
+           request_ids.get_id_count() * sizeof(format::StoredRequestId);
+  }
 
   // Passes the encoding to `write_part` in parts of about 1 MiB, until that fails.
   Status encode_in_parts(absl::FunctionRef<Status(std::string_view)> write_part) const;

@@ -113,6 +113,7 @@ std::uint64_t BackupManifest::count_entries() const {
 
 bool BackupManifest::uses_fourth_version_features() const {
   const auto is_new_entry = [](const MetadataUpdate& entry) {
+    if (!entry.key.starts_with(kSourceMetadataPrefix)) return is_restorable_key(entry.key);
     if (!entry.key.starts_with(make_definition_key(""))) return entry.key == kUnprovenPositionsKey;
     return !get_or_throw(decode_definition(entry.value.value_or(""))).is_legacy;
   };

@@ -49,7 +49,7 @@ struct ManifestExtension {
   std::vector<EpochGap> gaps;
   // For each section, the entries that continue a large node or edge, or are suppressions.
   std::array<std::uint64_t, 2> continued_entry_counts{};
-  // The metadata of all sources, also deleted ones. Not empty only in format version 2.
+  // The entries for which is_restorable_key holds. Not empty only from format version 2 on.
   std::vector<MetadataUpdate> source_metadata;
   // Set by `backup recover` if the streams and sources are from an earlier epoch than the graph.
   // Epoch 0 if no sequencer had a state. Present only in format version 2.
@@ -76,7 +76,7 @@ struct BackupManifest {
   std::uint32_t get_format_version() const;
   std::uint64_t count_entries(ExportSection section) const;
   std::uint64_t count_entries() const;
-  // Whether the schema, a source or an unproven position needs cluster version 4. Suppressions do
+  // Whether the schema or an entry of the metadata needs cluster version 4. Suppressions do
   // too, but only BackupContents finds them.
   bool uses_fourth_version_features() const;
   // Such as "epoch 7 (time), 3 nodes, 2 edges, 0.1 MiB".

@@ -43,7 +43,7 @@ BackupManifest try_fetch_snapshot(ApiClient& client, Epoch min_epoch, bool inclu
     if (page.source_metadata.value) {
       for (MetadataUpdate& entry : *page.source_metadata.value) {
         cursor.last_source_key.value = entry.key;
-        if (is_restorable_source_key(entry.key))
+        if (is_restorable_key(entry.key))
           manifest.extension.source_metadata.push_back(std::move(entry));
       }
     }

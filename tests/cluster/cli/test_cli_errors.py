@@ -147,7 +147,7 @@ def test_clients_fail_over_after_an_error_page(cluster: Cluster, tmp_path: Path)
             run_command(name, "--url", f"{url},{cluster.get_url()}", input="RETURN 1")
         producer = [sys.executable, EXAMPLES / "produce_events.py", tmp_path / "events.jsonl"]
         subprocess.run([*producer, "proxied", url, cluster.get_url()], check=True)
-        scorer = [sys.executable, EXAMPLES / "score_checkout.py", url, "c"]
+        scorer = [sys.executable, EXAMPLES / "score_checkout.py", url, "checkout-1", "c", "d"]
         output = subprocess.run(scorer, stdout=subprocess.PIPE).stdout
     assert json.loads(output)["decision"] == "review"
 

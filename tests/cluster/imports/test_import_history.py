@@ -90,7 +90,7 @@ def test_idle_live_stream_is_found_among_many(cluster: Cluster, tmp_path: Path) 
     epoch = client.get_status()["committed_epoch"]
     wait_until(lambda: client.get_status()["oldest_readable_epoch"] > epoch, "end of retention")
     assert '"payments"' in get_refusal(cluster, *write_accounts(tmp_path, "a", 1))
-    assert len(client.get_status()["streams"]) == 1000
+    assert len(client.get_status()["streams"]) == 100
 
 
 def test_restarted_gateway_lists_no_streams_before_it_has_them(cluster: Cluster) -> None:

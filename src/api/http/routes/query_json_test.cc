@@ -58,7 +58,8 @@ TEST_F(QueryJsonTest, WritesTheSameBatchReplyWithAnyBudget) {
   response.results.emplace_back(StatementResult{{columns, {}}});
   for (const std::size_t byte_budget : {0, 1000}) {
     std::string body;
-    QueryResponseWriter writer(response, true, true, body);
+    const ReplyFormat format{.is_batch = true, .includes_positions = true};
+    QueryResponseWriter writer(response, format, body);
     while (!writer.write_next_part(byte_budget)) {
     }
     EXPECT_EQ(body,

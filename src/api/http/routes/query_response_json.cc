@@ -3,6 +3,7 @@
 #include "api/http/http_message.h"
 #include "base/query_isolation.h"
 #include "cypher/value/value_json.h"
+#include "gateway/scorer/query_set.h"
 
 namespace epochgraph {
 namespace {
@@ -30,15 +31,11 @@ void reserve_row_text(std::string& output, std::span<const Value> row) {
 
 }  // namespace
 
-QueryResponseWriter::QueryResponseWriter(const QueryResponse& response, bool is_batch,
-                                         bool includes_positions, std::string& output)
-    : response_(response),
-      is_batch_(is_batch),
-      includes_positions_(includes_positions),
-      output_(output),
-      writer_(output) {
+QueryResponseWriter::QueryResponseWriter(const QueryResponse& response, const ReplyFormat& format,
+                                         std::string& output)
+    : response_(response), format_(format), output_(output), writer_(output) {
   writer_.begin_object();
-  if (is_batch_) writer_.write_key("results").begin_array();
+  if (format_.is_batch) writer_.write_key("results").begin_array();
 }
 
 bool QueryResponseWriter::write_next_part(std::size_t byte_budget) {
@@ -46,20 +43,39 @@ bool QueryResponseWriter::write_next_part(std::size_t byte_budget) {
   for (; result_index_ < response_.results.size(); ++result_index_) {
     const Result<StatementResult>& result = response_.results[result_index_];
     if (!result) {
-      writer_.write_raw(make_error_response(result.get_error()).body);
+      begin_batch_result();
+      write_error_field(writer_, result.get_error()).end_object();
     } else if (!write_result(*result, size_limit)) {
       return false;
     }
   }
-  if (is_batch_) writer_.end_array();
+  if (format_.is_batch) writer_.end_array();
   write_label();
+  if (response_.receipt) write_receipt(*response_.receipt);
   writer_.end_object();
   return true;
 }
 
+void QueryResponseWriter::begin_batch_result() {
+  std::string_view name;
+  if (response_.query_set) name = response_.query_set->queries[result_index_].name;
+  if (!format_.names.empty()) name = format_.names[result_index_];
+  writer_.begin_object();
+  if (!name.empty()) writer_.write_key("name").write_string(name);
+}
+
+void QueryResponseWriter::write_receipt(const EventReceipt& receipt) {
+  writer_.write_key("stream").write_string(kRequestStream);
+  writer_.write_key("acknowledged_seq").write_unsigned(receipt.position);
+  writer_.write_key("skipped_count").write_unsigned(receipt.skipped_count);
+  writer_.write_key("suppressed_count");
+  receipt.suppressed_count ? writer_.write_unsigned(*receipt.suppressed_count)
+                           : writer_.write_null();
+}
+
 bool QueryResponseWriter::write_result(const StatementResult& result, std::size_t size_limit) {
   if (row_index_ == 0) {
-    if (is_batch_) writer_.begin_object();
+    if (format_.is_batch) begin_batch_result();
     writer_.write_key("columns").begin_array();
     for (const std::string& column : result.columns) writer_.write_string(column);
     writer_.end_array().write_key("rows").begin_array();
@@ -77,7 +93,7 @@ bool QueryResponseWriter::write_result(const StatementResult& result, std::size_
   if (!result.profile.is_null()) {
     write_value_json(writer_.write_key("profile"), result.profile, schema);
   }
-  if (is_batch_) writer_.end_object();
+  if (format_.is_batch) writer_.end_object();
   return true;
 }
 
@@ -94,7 +110,7 @@ void QueryResponseWriter::write_label() {
     for (const std::string& name : label.fresh_sources) writer_.write_string(name);
     writer_.end_array();
   }
-  if (!includes_positions_) return;
+  if (!format_.includes_positions) return;
   writer_.write_key("positions").begin_object();
   for (const StreamSeq& position : label.positions) {
     writer_.write_key(position.stream).write_unsigned(position.seq);

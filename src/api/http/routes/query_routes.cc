@@ -18,16 +18,12 @@ constexpr std::size_t kParserBytesPerInputByte = 15;
 // Of the results that wait to be encoded.
 constexpr std::int64_t kMaxUnencodedBytes = std::int64_t{256} << 20;
 
-struct ReplyFormat {
-  bool is_batch = false;
-  bool includes_positions = false;
-};
-
 // While a worker parses, it owns all of this.
 struct LargeRequest {
   std::string body;
   QueryRequest request;
-  std::vector<std::string> texts;  // Of the statements.
+  std::vector<std::string> texts;  // The statements' texts and names.
+  Status ingest_authorization;
   Status status;
 
   void parse_body(bool is_batch) {
@@ -35,9 +31,11 @@ struct LargeRequest {
       require_spare_memory(body.size() * kParserBytesPerInputByte);
       QueryRequestParser parser;
       get_or_throw(parser.parse_request(body, is_batch, request));
-      texts.reserve(request.statements.size());
-      for (Statement& statement : request.statements)
+      texts.reserve(2 * request.statements.size());
+      for (Statement& statement : request.statements) {
         statement.text = texts.emplace_back(statement.text);
+        statement.name = texts.emplace_back(statement.name);
+      }
     });
     std::string().swap(body);
   }
@@ -47,7 +45,7 @@ struct LargeRequest {
 struct LargeReply {
   LargeReply(QueryResponse new_response, ReplyFormat new_format, HttpResponder new_responder)
       : response(std::move(new_response)),
-        format(new_format),
+        format(std::move(new_format)),
         responder(std::move(new_responder)) {}
 
   QueryResponse response;
@@ -55,7 +53,7 @@ struct LargeReply {
   HttpResponder responder;
   std::int64_t result_bytes = 0;
   std::string body;
-  QueryResponseWriter writer{response, format.is_batch, format.includes_positions, body};
+  QueryResponseWriter writer{response, format, body};
 };
 
 std::size_t count_result_bytes(const QueryResponse& response) {
@@ -116,10 +114,14 @@ class QueryHandler {
                          .is_label_always_reported = is_batch,
                          .arrival_time = call.request.arrival_time};
     if (call.request.body.size() > kMaxInlineParseBytes) {
-      return parse_on_worker({std::move(call.request.body), std::move(request)}, is_batch,
-                             std::move(responder));
+      return parse_on_worker({std::move(call.request.body),
+                              std::move(request),
+                              {},
+                              (*call.authorize_role)(AccessRole::kIngest)},
+                             is_batch, std::move(responder));
     }
-    const Status status = parser_.parse_request(call.request.body, is_batch, request);
+    Status status = parser_.parse_request(call.request.body, is_batch, request);
+    if (status && request.events) status = (*call.authorize_role)(AccessRole::kIngest);
     status ? execute_request(request, is_batch, responder)
            : responder.send_error(status.get_error());
   }
@@ -142,26 +144,33 @@ class QueryHandler {
         [this, large, is_batch, byte_count, responder = std::move(responder)]() mutable {
           usage_.unparsed_bytes.add_amount(-byte_count);
           responder.set_connection_paused(false);
+          if (large->status && large->request.events) large->status = large->ingest_authorization;
           if (!large->status) return responder.send_error(large->status.get_error());
           execute_request(large->request, is_batch, responder);
         });
   }
 
   void execute_request(QueryRequest& request, bool is_batch, HttpResponder& responder) {
-    const ReplyFormat format{is_batch, request.options.include_positions};
-    frontend_.execute_queries(std::move(request), [this, format, responder = std::move(responder)](
-                                                      Result<QueryResponse> response) mutable {
-      send_reply(response, format, responder);
-    });
+    ReplyFormat format{is_batch, request.options.include_positions};
+    for (std::size_t index = 0; index < request.statements.size(); ++index) {
+      if (request.statements[index].name.empty()) continue;
+      format.names.resize(request.statements.size());
+      format.names[index] = request.statements[index].name;
+    }
+    frontend_.execute_queries(
+        std::move(request),
+        [this, format = std::move(format), responder = std::move(responder)](
+            Result<QueryResponse> response) mutable { send_reply(response, format, responder); });
   }
 
-  void send_reply(Result<QueryResponse>& response, ReplyFormat format, HttpResponder& responder) {
+  void send_reply(Result<QueryResponse>& response, const ReplyFormat& format,
+                  HttpResponder& responder) {
     if (!response) return responder.send_error(response.get_error());
     if (!format.is_batch && !response->results[0]) {
       return responder.send_error(response->results[0].get_error());
     }
     buffer_.clear();
-    QueryResponseWriter writer(*response, format.is_batch, format.includes_positions, buffer_);
+    QueryResponseWriter writer(*response, format, buffer_);
     const Result<bool> is_complete = write_reply_part(writer, buffer_);
     if (is_complete && *is_complete) responder.send_json(buffer_);
     if (buffer_.capacity() > 4 * kBytesPerSlice) std::string().swap(buffer_);

@@ -249,7 +249,7 @@ Status load_source_metadata(RestoreCall& call) {
     return make_error(kInvalid, "the restore is already complete");
   }
   std::erase_if(page->metadata,
-                [](const MetadataUpdate& entry) { return !is_restorable_source_key(entry.key); });
+                [](const MetadataUpdate& entry) { return !is_restorable_key(entry.key); });
   call.submit_command(
       UpdateMetadata{std::move(page->metadata), make_restore_condition(call.timeline)});
   return {};

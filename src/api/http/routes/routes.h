@@ -41,6 +41,8 @@ struct QueryBufferUsage {
 
 void add_query_routes(Router& router, QueryFrontend& frontend, QueryBufferUsage& usage);
 void add_running_query_routes(Router& router, Gateway& gateway);
+void add_query_set_routes(Router& router, Gateway& gateway);
+void add_query_statistics_routes(Router& router, Gateway& gateway);
 void add_stream_routes(Router& router, Gateway& gateway);
 void add_schema_routes(Router& router, Gateway& gateway);
 void add_status_routes(Router& router, Gateway& gateway);

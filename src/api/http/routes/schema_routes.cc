@@ -1,5 +1,6 @@
 // PUT and GET /v1/schema.
 #include "api/http/routes/routes.h"
+#include "gateway/scorer/query_set_checks.h"
 #include "model/schema_json.h"
 
 namespace epochgraph {
@@ -30,8 +31,8 @@ void handle_put_schema(Gateway& gateway, RouteCall& call, HttpResponder responde
   if (!consent) return responder.send_error(consent.get_error());
   Result<Schema> schema = parse_schema_json(call.request.body);
   if (!schema) return responder.send_error(schema.get_error());
-  gateway.put_schema({*std::move(schema), *consent}, *timeout,
-                     make_epoch_callback(std::move(responder)));
+  put_schema_keeping_query_sets(gateway, {*std::move(schema), *consent}, *timeout,
+                                make_epoch_callback(std::move(responder)));
 }
 
 void handle_get_schema(Gateway& gateway, RouteCall& call, HttpResponder responder) {

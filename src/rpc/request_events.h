@@ -1,0 +1,38 @@
+// The events of query requests, from cluster version 4 on. A gateway sends those of many requests
+// in one SubmitBatch for kRequestStream. The leader assigns their positions, and applies each
+// request at most once, by its id.
+#pragma once
+
+#include <cstdint>
+#include <optional>
+#include <string_view>
+
+#include "base/ids.h"
+#include "base/result.h"
+#include "base/time.h"
+#include "format/stored_request_ids.h"
+
+namespace epochgraph {
+
+inline constexpr std::string_view kRequestStream = "epochgraph-requests";
+// A request_time further from epoch time is refused, so the log may forget the id after this time.
+inline constexpr std::int64_t kRequestTimeToleranceMs = 30'000;
+// A backup has no request ids. It holds the greatest request_time among them under this metadata
+// key, in decimal, and the restored cluster refuses every request up to that time.
+inline constexpr std::string_view kBackupRequestTimeKey = "backup-request-time";
+
+// Describes the next `byte_count` bytes of a SubmitBatch's records.
+struct RequestHeader {
+  format::RequestKey key{};
+  TimestampMs time = 0;
+  Epoch catalog_version;  // Under which the events were validated.
+  std::uint32_t byte_count = 0;
+};
+
+struct RequestOutcome {
+  std::uint64_t position = 0;  // Of the request's last event.
+  bool is_repeated = false;    // An earlier attempt has applied the events.
+  std::optional<Error> error;
+};
+
+}  // namespace epochgraph

@@ -1,0 +1,76 @@
+// The leader's exactly-once admission of the events of query requests; see rpc/request_events.h.
+//
+// Each request of a batch has its own outcome. All outcomes are sent when the batch's epoch
+// commits, so a repetition or a conflict is reported only once the first attempt is committed.
+// Ownership: the constructor's arguments outlive the queue.
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+
+#include <deque>
+#include <map>
+#include <optional>
+#include <vector>
+
+#include "sequencer/leader/catalog_memory_checker.h"
+
+namespace epochgraph {
+
+class RequestQueue : private LeaderDependencies {
+ public:
+  // Further requests are refused with kThrottled. An id takes about 40 bytes.
+  static constexpr std::size_t kMaxIdCount = std::size_t{1} << 23;
+
+  RequestQueue(const LeaderDependencies& dependencies, LogTail& tail, BatchQueue& batches,
+               const CatalogMemoryChecker& memory_checker)
+      : LeaderDependencies(dependencies),
+        tail_(tail),
+        batches_(batches),
+        memory_checker_(memory_checker) {}
+
+  // On an error, the caller refuses the whole batch.
+  Status add_batch(const RequestOrigin& origin, SubmitBatch batch, MonotonicTime now);
+  // Returns the oldest batch, with only the records of its new requests, if it fits in `room`. Its
+  // ids enter the open epoch, and so must its records. Requires a ready leader.
+  std::optional<AdmittedBatch> admit_batch(const BatchRoom& room, bool is_growth_throttled);
+  // Call once the epoch of the admitted batch from `origin` is committed.
+  std::vector<RequestOutcome> take_outcomes(const RequestOrigin& origin);
+  // Removes the batches whose timeout has elapsed.
+  std::vector<RequestOrigin> expire_batches(MonotonicTime now);
+
+  bool has_held_batch() const { return !held_batches_.empty(); }
+  // Requires has_held_batch().
+  const BlockedBatch& get_oldest_batch() const { return held_batches_.front().size; }
+  std::vector<RequestOrigin> list_held_requests() const;
+
+ private:
+  struct HeldBatch {
+    RequestOrigin origin;
+    std::vector<RequestHeader> headers;
+    std::string records;
+    BlockedBatch size;
+    MonotonicTime arrival_time;
+    MonotonicTime deadline;
+  };
+
+  Status check_request_time(TimestampMs time) const;
+  Status check_new_events(const RequestHeader& header, std::string_view records,
+                          bool is_growth_throttled) const;
+  // Appends `records` to `batch` if the request is new and valid.
+  RequestOutcome admit_request(const RequestHeader& header, std::string_view records,
+                               bool is_growth_throttled, AdmittedBatch& batch);
+
+  LogTail& tail_;
+  BatchQueue& batches_;
+  const CatalogMemoryChecker& memory_checker_;
+  BatchCostEstimator cost_estimator_;
+  std::deque<HeldBatch> held_batches_;
+  std::uint64_t held_bytes_ = 0;
+  MonotonicTime next_expiry_time_;
+  // Of the held batches, which have none yet, and of the uncommitted ones.
+  std::map<RequestOrigin, std::vector<RequestOutcome>> outcomes_;
+  std::deque<format::StoredRequestId> uncommitted_ids_;  // By position.
+  absl::flat_hash_map<format::RequestKey, const format::StoredRequestId*> uncommitted_index_;
+};
+
+}  // namespace epochgraph
