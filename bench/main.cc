@@ -46,6 +46,8 @@ struct Arguments {
   double hub_rate = 0;
   double batch_interval_ms = 2;
   bool is_round_robin = false;
+  bool sends_query_texts = false;
+  bool carries_payments = false;
   std::string template_name;
   std::filesystem::path event_file;
   std::filesystem::path query_file;
@@ -54,6 +56,7 @@ struct Arguments {
   ClientOptions get_client_options() const { return {.urls = urls, .ca_file = ca_file}; }
   std::filesystem::path get_timeline_path() const { return state_directory / "timeline.txt"; }
   std::filesystem::path get_sample_path() const { return state_directory / "samples.jsonl"; }
+  std::filesystem::path get_write_path() const { return state_directory / "request_writes.txt"; }
 };
 
 ProtocolFactory select_protocol(std::string_view url, const Arguments& arguments) {
@@ -157,13 +160,37 @@ void print_line(std::string_view line) {
   std::fflush(stdout);
 }
 
-void run_sources(const Arguments& arguments, RunSources sources) {
+// Stores the parts of a combined template as a query set, and returns its name.
+std::string store_query_set(const Arguments& arguments, const QueryTemplate& combined) {
+  const std::string name = "benchmark";
+  std::string body;
+  JsonWriter writer(body);
+  writer.begin_object().write_key("queries").begin_array();
+  for (const QueryTemplate& part : combined.parts) {
+    writer.begin_object().write_key("name").write_string(part.name);
+    writer.write_key("query").write_string(part.text).end_object();
+  }
+  writer.end_array().end_object();
+  get_or_throw(ApiClient(arguments.get_client_options())
+                   .send_with_retries({"PUT", "/v1/query-sets/" + name, body}, 30s));
+  return name;
+}
+
+void run_sources(Arguments arguments, RunSources sources) {
   Target event_target = create_target(arguments, arguments.urls);
   if (!arguments.kafka_brokers.empty()) {
     event_target.create_protocol =
         make_kafka_protocol_factory(arguments.kafka_brokers, arguments.requests);
   }
   const auto& query_urls = arguments.query_urls.empty() ? arguments.urls : arguments.query_urls;
+  const bool uses_http = query_urls.front().starts_with("http");
+  if (arguments.carries_payments && !uses_http)
+    throw_error(ErrorCode::kInvalidRequest, "--carry-payments needs HTTP");
+  if (uses_http && !arguments.sends_query_texts && sources.queries != nullptr &&
+      !sources.queries->get_templates().front().parts.empty()) {
+    arguments.requests.query_set =
+        store_query_set(arguments, sources.queries->get_templates().front());
+  }
   Target query_target = create_target(arguments, query_urls);
   if (!arguments.statement_files.empty() && sources.queries != nullptr &&
       !sources.queries->get_templates().front().parts.empty()) {
@@ -184,6 +211,7 @@ void run_sources(const Arguments& arguments, RunSources sources) {
   const RunResult result = run_load(event_target, query_target, options, sources, print_line);
   append_samples(arguments.get_sample_path(), result.queries.samples);
   append_samples(arguments.get_sample_path(), result.probes.samples);
+  append_writes(arguments.get_write_path(), result.queries.writes);
   print_line(format_run_report(result));
 }
 
@@ -209,8 +237,10 @@ class PaymentsWorkload {
                   "load a new cluster",
                   arguments.start_seq, timeline_.get_stream_position());
     }
-    const QueryMix queries(shape_, stream_, PaymentChoice::kRecentlyConfirmed,
-                           arguments.template_name);
+    const QueryMix queries(
+        shape_, stream_,
+        arguments.carries_payments ? PaymentChoice::kCarried : PaymentChoice::kRecentlyConfirmed,
+        arguments.template_name);
     const QueryMix probes(shape_, stream_, PaymentChoice::kLastSent, arguments.template_name);
     run_sources(arguments, {&stream_, &queries, &probes});
     write_timeline(arguments.get_timeline_path(), timeline_);
@@ -249,7 +279,8 @@ void replay_files(const Arguments& arguments) {
 
 void check_answers(const Arguments& arguments) {
   const CheckResult result = check_samples(read_timeline(arguments.get_timeline_path()),
-                                           read_samples(arguments.get_sample_path()));
+                                           read_samples(arguments.get_sample_path()),
+                                           read_writes(arguments.get_write_path()));
   fmt::print("{}\n", format_check_report(result));
 }
 
@@ -282,6 +313,8 @@ void add_run_options(CLI::App& command, Arguments& arguments) {
   command.add_option("--query-url", arguments.query_urls, "Endpoints for queries, if not --url");
   command.add_option("--template", arguments.template_name,
                      "Send only this query template; `all`: every template in each request");
+  command.add_flag("--query-texts", arguments.sends_query_texts,
+                   "Send the texts of combined templates, instead of naming a query set");
   command.add_flag("--wait-accepted", arguments.requests.waits_for_acceptance_only,
                    "Send events with wait=accepted");
   // Off by default: the slowest gateway then sets p99. See journal/design/separate-machines.md.
@@ -348,6 +381,8 @@ void add_commands(CLI::App& application, Arguments& arguments) {
   add_run_options(run, arguments);
   run.add_option("--hub-rate", arguments.hub_rate,
                  "Events/s for the largest merchant, if above 8%");
+  run.add_flag("--carry-payments", arguments.carries_payments,
+               "Each checkout scores a new payment, which it sends as its events");
   run.add_option("--kafka-brokers", arguments.kafka_brokers,
                  "Send the events to Kafka; --stream is TOPIC/0");
   run.callback([&] { PaymentsWorkload(arguments).perform_run(arguments); });

@@ -7,6 +7,7 @@
 #include <simdjson.h>
 
 #include "base/json_writer.h"
+#include "rpc/request_events.h"
 
 namespace epochgraph::bench {
 namespace {
@@ -82,26 +83,18 @@ class HttpProtocol final : public Protocol {
 
   void encode_query(const QueryTemplate& query_template, const Query& query,
                     std::string& output) override {
-    if (query.template_index >= query_prefixes_.size()) {
-      query_prefixes_.resize(query.template_index + 1);
-    }
     const bool is_combined = !query_template.parts.empty();
-    std::vector<std::string>& prefixes = query_prefixes_[query.template_index];
-    if (prefixes.empty()) {
-      for (const QueryTemplate& part :
-           is_combined ? std::span(query_template.parts) : std::span(&query_template, 1)) {
-        JsonWriter(prefixes.emplace_back())
-            .begin_object()
-            .write_key("query")
-            .write_string(part.text)
-            .write_key("params");
-      }
+    if (is_combined && !options_.query_set.empty()) {
+      body_.clear();
+      absl::StrAppend(&body_, R"({"query_set":")", options_.query_set, R"(","params":)",
+                      query.parameters);
+    } else {
+      begin_inline_body(query_template, query);
     }
-    body_ = is_combined ? R"({"queries":[)" : "";
-    for (const std::string& prefix : prefixes) {
-      absl::StrAppend(&body_, prefix, query.parameters, is_combined ? "}," : "");
+    if (!query.events.empty()) {
+      absl::StrAppend(&body_, R"(,"events":)", query.events, R"(,"request_id":")", query.request_id,
+                      R"(","request_time":)", query.request_time);
     }
-    if (is_combined) body_.back() = ']';
     if (query.min_position > 0) {
       body_ += fmt::format(R"(,"min_positions":{{"{}":{}}})", options_.stream, query.min_position);
     }
@@ -136,6 +129,29 @@ class HttpProtocol final : public Protocol {
   }
 
  private:
+  void begin_inline_body(const QueryTemplate& query_template, const Query& query) {
+    if (query.template_index >= query_prefixes_.size()) {
+      query_prefixes_.resize(query.template_index + 1);
+    }
+    const bool is_combined = !query_template.parts.empty();
+    std::vector<std::string>& prefixes = query_prefixes_[query.template_index];
+    if (prefixes.empty()) {
+      for (const QueryTemplate& part :
+           is_combined ? std::span(query_template.parts) : std::span(&query_template, 1)) {
+        JsonWriter(prefixes.emplace_back())
+            .begin_object()
+            .write_key("query")
+            .write_string(part.text)
+            .write_key("params");
+      }
+    }
+    body_ = is_combined ? R"({"queries":[)" : "";
+    for (const std::string& prefix : prefixes) {
+      absl::StrAppend(&body_, prefix, query.parameters, is_combined ? "}," : "");
+    }
+    if (is_combined) body_.back() = ']';
+  }
+
   void append_header(absl::string_view path, std::size_t body_size, std::string& output) const {
     absl::StrAppend(&output, "POST ", path, headers_, "Content-Length: ", body_size, "\r\n\r\n");
   }
@@ -157,6 +173,10 @@ class HttpProtocol final : public Protocol {
     reply.age_ms = root["age_ms"];
     const simdjson::dom::object positions = root["positions"];
     if (positions[options_.stream].get(reply.position) != simdjson::SUCCESS) reply.position = 0;
+    if (positions[kRequestStream].get(reply.request_position) != simdjson::SUCCESS)
+      reply.request_position = 0;
+    if (root["acknowledged_seq"].get(reply.acknowledged_seq) != simdjson::SUCCESS)
+      reply.acknowledged_seq = 0;
     if (kind == RequestKind::kSampledQuery) {
       reply.epoch_time = get_or_throw(parse_timestamp(std::string_view(root["epoch_time"])));
     }

@@ -34,15 +34,16 @@ struct Reply {
   bool is_last = false;
 
   std::uint64_t epoch = 0;
-  TimestampMs epoch_time = 0;  // Only for kSampledQuery.
-  std::uint64_t position = 0;  // Of the driver's stream, in the epoch that was read.
+  TimestampMs epoch_time = 0;          // Only for kSampledQuery.
+  std::uint64_t position = 0;          // Of the driver's stream, in the epoch that was read.
+  std::uint64_t request_position = 0;  // Of the stream of requests' events, in that epoch.
   std::int64_t age_ms = 0;
   bool has_nonzero_value = false;  // Whether any value is not null, false, zero or empty.
   // Only for kSampledQuery: JSON without white space, one line for each query of the request.
   // The line of a failed part is empty.
   std::string rows;
 
-  std::uint64_t acknowledged_seq = 0;  // Only for kEvents.
+  std::uint64_t acknowledged_seq = 0;  // For kEvents, and for a query with events.
 };
 
 struct RequestOptions {
@@ -51,6 +52,8 @@ struct RequestOptions {
   std::int64_t timeout_ms = 200;
   std::int64_t max_staleness_ms = 2000;  // 0: not sent.
   bool waits_for_acceptance_only = false;
+  std::string
+      query_set;  // If not empty, HTTP names this set instead of sending a template's parts.
 };
 
 // The state of one connection. Each encode call appends one request, which gets exactly one reply;

@@ -16,6 +16,7 @@ constexpr Duration kMinSleep = 40us;
 constexpr std::size_t kMaxRequestsPerConnection = 64;
 // Bounds the time for which sending can delay the reading of replies.
 constexpr int kMaxWritesPerIteration = 32;
+constexpr const char* kNotSent = "NOT_SENT";
 
 void merge_latency_lists(std::vector<QueryLatencies>& total,
                          const std::vector<QueryLatencies>& other) {
@@ -50,6 +51,7 @@ void QueryStatistics::merge_statistics(const QueryStatistics& other) {
   sampled_count += other.sampled_count;
   positions.insert(positions.end(), other.positions.begin(), other.positions.end());
   samples.insert(samples.end(), other.samples.begin(), other.samples.end());
+  writes.insert(writes.end(), other.writes.begin(), other.writes.end());
 }
 
 QueryClient::QueryClient(const Target& target, const QueryClientOptions& options,
@@ -115,6 +117,7 @@ std::optional<std::size_t> QueryClient::draw_query(MonotonicTime now) {
   PendingQuery& pending = slots_[slot];
   if (!source_.draw_query(random_, pending.query)) return std::nullopt;
   free_slots_.pop_back();
+  pending.known_position = max_position_;
   // A query that waits for an event is timed from that event's scheduled send.
   pending.scheduled_time = pending.query.min_position > 0
                                ? schedule_.get_event_time(pending.query.min_position)
@@ -165,7 +168,7 @@ void QueryClient::abandon_overdue_queries(MonotonicTime now) {
 }
 
 void QueryClient::abandon_query(std::size_t slot) {
-  Reply reply = {.error_code = "NOT_SENT",
+  Reply reply = {.error_code = kNotSent,
                  .error_message = "every connection was busy or closed until the timeout"};
   record_outcome(slot, reply);
 }
@@ -187,6 +190,10 @@ void QueryClient::handle_reply(Connection& connection, std::size_t slot, Reply& 
     } else if (reply.position < min_position) {
       reply.error_code = "POSITION_NOT_REACHED";
       reply.error_message = fmt::format("position {} is below {}", reply.position, min_position);
+    } else if (reply.request_position < reply.acknowledged_seq) {
+      reply.error_code = "OWN_EVENTS_MISSING";
+      reply.error_message =
+          fmt::format("position {} is below {}", reply.request_position, reply.acknowledged_seq);
     } else if (max_staleness_ms > 0 && reply.age_ms > max_staleness_ms) {
       reply.error_code = "STALE_REPLY";
       reply.error_message = fmt::format("age_ms is {}", reply.age_ms);
@@ -201,6 +208,10 @@ void QueryClient::record_outcome(std::size_t slot, Reply& reply) {
   const PendingQuery& pending = slots_[slot];
   free_slots_.push_back(slot);
   const bool is_answered = reply.error_code.empty();
+  if (!pending.query.events.empty() && reply.error_code != kNotSent) {
+    statistics_.writes.push_back({pending.query.request_id, pending.query.request_time,
+                                  reply.acknowledged_seq, pending.known_position, reply.position});
+  }
   if (is_answered && reply.position > max_position_) {
     max_position_ = reply.position;
     statistics_.positions.push_back({reply.position, now});
@@ -247,7 +258,8 @@ void QueryClient::record_samples(Query query, const Reply& reply) {
   statistics_.sampled_count += reply.error_code.empty() ? 1 : 0;
   for (const std::string& rows : lines) {
     if (!rows.empty())
-      statistics_.samples.push_back({query, reply.position, reply.epoch_time, rows});
+      statistics_.samples.push_back(
+          {query, reply.position, reply.epoch_time, rows, reply.request_position});
     ++query.template_index;
   }
 }

@@ -46,7 +46,8 @@ struct ErrorSummary {
   std::string first_message;
 };
 
-// Of the queries scheduled in the measurement window, except for `positions` and `sent_count`.
+// Of the queries scheduled in the measurement window, except for `positions`, `writes` and
+// `sent_count`.
 struct QueryStatistics {
   std::vector<QueryLatencies> by_template;
   std::vector<QueryLatencies> by_second;
@@ -59,6 +60,7 @@ struct QueryStatistics {
   std::uint64_t sampled_count = 0;  // Requests all of whose results are in `samples`.
   std::vector<PositionObservation> positions;
   std::vector<Sample> samples;
+  std::vector<RequestWrite> writes;
 
   void merge_statistics(const QueryStatistics& other);
 };
@@ -78,6 +80,7 @@ class QueryClient {
     Query query;
     MonotonicTime scheduled_time;
     bool is_sampled = false;
+    std::uint64_t known_position = 0;  // Of the stream, when the query was drawn.
   };
 
   std::size_t count_in_flight() const { return slots_.size() - free_slots_.size(); }

@@ -23,6 +23,10 @@ struct Query {
   std::size_t template_index = 0;
   std::string parameters;          // A JSON object.
   std::uint64_t min_position = 0;  // If not 0, the query waits for this event of the stream.
+  // If not empty, a JSON array of events that the request carries.
+  std::string events;
+  std::uint64_t request_id = 0;
+  TimestampMs request_time = 0;
 };
 
 // Threads: draw_query is called concurrently.

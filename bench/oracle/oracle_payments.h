@@ -25,7 +25,7 @@ class OraclePayments {
   // `scope` outlives this object.
   OraclePayments(const GraphSize& size, const QueryScope& scope);
 
-  // An event with `at` is a new payment. New payments arrive in the order of their ids.
+  // An event with `at` is a new payment. Those of the stream arrive in the order of their ids.
   void apply_payment(const Event& event);
   void delete_card(std::uint32_t card);
 
@@ -43,11 +43,14 @@ class OraclePayments {
   }
 
  private:
+  void delete_carried_payment(const Event& payment);
+
   const QueryScope& scope_;
-  // By template and node. Each list is sorted by id.
+  // By template and node. Each list is sorted by id, apart from its carried payments.
   absl::flat_hash_map<std::pair<CheckoutQuery, std::uint32_t>, std::vector<OraclePayment>> lists_;
   absl::flat_hash_map<std::uint64_t, OraclePayment> scored_payments_;
   std::uint64_t last_payment_id_ = 0;
+  absl::flat_hash_map<std::uint32_t, std::vector<Event>> carried_payments_;  // By card.
   // By card: its payments up to this id were deleted with it.
   absl::flat_hash_map<std::uint32_t, std::uint64_t> last_deleted_ids_;
   NodeSet deleted_cards_;  // The keys of last_deleted_ids_.

@@ -7,7 +7,7 @@
 #include <tuple>
 
 #include "base/json_writer.h"
-#include "bench/oracle/oracle_graph.h"
+#include "bench/oracle/carried_payments.h"
 #include "bench/oracle/row_comparison.h"
 
 namespace epochgraph::bench {
@@ -88,7 +88,8 @@ void record_verdict(const Sample& sample, const OracleAnswer& expected, bool is_
 
 }  // namespace
 
-CheckResult check_samples(const Timeline& timeline, std::vector<Sample> samples) {
+CheckResult check_samples(const Timeline& timeline, std::vector<Sample> samples,
+                          std::vector<RequestWrite> writes) {
   CheckResult result = {.templates = get_checkout_templates(timeline.profile)};
   result.checked_counts.resize(result.templates.size());
   if (samples.empty()) return result;
@@ -99,6 +100,7 @@ CheckResult check_samples(const Timeline& timeline, std::vector<Sample> samples)
   const std::vector<OracleQuery> queries = parse_queries(shape, samples);
   const QueryScope scope(shape, timeline.get_stream_position(), queries);
   OracleGraph graph(shape.get_size(), scope);
+  CarriedPayments carried(shape, scope, std::move(writes));
 
   std::size_t index = 0;
   TimestampMs latest_time = kMinTimestampMs;
@@ -106,6 +108,11 @@ CheckResult check_samples(const Timeline& timeline, std::vector<Sample> samples)
     for (; index < samples.size() && samples[index].position == position; ++index) {
       const bool is_ordered = samples[index].epoch_time >= latest_time;
       latest_time = std::max(latest_time, samples[index].epoch_time);
+      carried.apply_payments(samples[index].request_position, graph);
+      if (carried.is_answer_uncertain(queries[index])) {
+        ++result.uncertain_count;
+        continue;
+      }
       record_verdict(samples[index],
                      is_ordered ? graph.answer_query(queries[index])
                                 : OracleAnswer{"an epoch_time after that of earlier positions"},
@@ -123,6 +130,7 @@ CheckResult check_samples(const Timeline& timeline, std::vector<Sample> samples)
   EventGenerator generator(shape);
   replay_stream(timeline, generator, [&](const Event& event, std::uint64_t seq) {
     if (scope.includes_event(event)) graph.apply_event(event);
+    carried.observe_event(event, seq);
     check_position(seq);
   });
   for (; index < samples.size(); ++index) {
@@ -139,6 +147,7 @@ std::string format_check_report(const CheckResult& result) {
   JsonWriter writer(output);
   writer.begin_object().write_key("checked_answers").write_unsigned(checked_count);
   writer.write_key("wrong_answers").write_unsigned(result.wrong_count);
+  writer.write_key("uncertain_answers").write_unsigned(result.uncertain_count);
   writer.write_key("large_node_ratio")
       .write_float(static_cast<double>(result.large_node_count) / divisor);
   writer.write_key("large_device_ratio")

@@ -14,6 +14,7 @@ struct CheckResult {
   std::vector<QueryTemplate> templates;
   std::vector<std::uint64_t> checked_counts;  // By template.
   std::uint64_t wrong_count = 0;
+  std::uint64_t uncertain_count = 0;  // Not checked; see CarriedPayments.
   std::vector<std::string> first_mismatches;
   // Samples that expand a node, or in particular a device, with 1,000 or more edges. A merchant
   // counts with its expected initial degree.
@@ -22,7 +23,8 @@ struct CheckResult {
 };
 
 // Throws ErrorException for a sample that is no checkout query.
-CheckResult check_samples(const Timeline& timeline, std::vector<Sample> samples);
+CheckResult check_samples(const Timeline& timeline, std::vector<Sample> samples,
+                          std::vector<RequestWrite> writes = {});
 
 // One JSON object. docs/benchmark.md describes its fields.
 std::string format_check_report(const CheckResult& result);

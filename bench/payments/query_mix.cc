@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include "bench/driver/clock.h"
 #include "bench/payments/combined_statement.h"
 
 namespace epochgraph::bench {
@@ -140,12 +141,27 @@ void format_query_parameters(const GraphShape& shape, std::optional<CheckoutQuer
   parameters.back() = '}';
 }
 
+Event make_carried_payment(const GraphShape& shape, std::uint64_t payment_id, TimestampMs time) {
+  Event payment = shape.make_payment(payment_id);
+  payment.at = time;
+  payment.declined.reset();
+  payment.details.value()[kStatusDetail] = kPendingStatus;
+  return payment;
+}
+
 QueryMix::QueryMix(const GraphShape& shape, const PaymentStream& stream, PaymentChoice choice,
                    std::string_view template_name)
     : shape_(shape),
       stream_(stream),
       choice_(choice),
-      templates_(get_checkout_templates(shape.get_profile())) {
+      templates_(get_checkout_templates(shape.get_profile())),
+      // Runs get distinct ids at up to a million requests per second.
+      next_carried_id_(kMinCarriedPaymentId +
+                       1000 * static_cast<std::uint64_t>(get_wall_time_ms())) {
+  if (choice == PaymentChoice::kCarried &&
+      (!shape.get_profile().is_checkout || !template_name.empty()))
+    throw_error(ErrorCode::kInvalidRequest,
+                "only a whole checkout of the checkout profile can carry its payment");
   if (template_name == kCombinedTemplateName ||
       (template_name.empty() && shape.get_profile().is_checkout)) {
     combine_templates();
@@ -172,10 +188,22 @@ void QueryMix::combine_templates() {
   templates_.emplace_back(combined).name = "largest_merchant";
 }
 
+SentPayment QueryMix::choose_payment(Random& random, Query& query) const {
+  if (choice_ == PaymentChoice::kLastSent) return stream_.get_last_sent_payment();
+  if (choice_ == PaymentChoice::kRecentlyConfirmed)
+    return {.edge_id = stream_.draw_recent_payment(random)};
+  query.request_id = next_carried_id_++;
+  query.request_time = get_wall_time_ms();
+  const Event payment = make_carried_payment(shape_, query.request_id, query.request_time);
+  query.events.clear();
+  format_json_lines({&payment, 1}, 1, query.events);
+  // The line starts with the field "seq".
+  query.events.replace(0, query.events.find(',') + 1, "[{").back() = ']';
+  return {.edge_id = query.request_id};
+}
+
 bool QueryMix::draw_query(Random& random, Query& query) const {
-  const SentPayment payment = choice_ == PaymentChoice::kLastSent
-                                  ? stream_.get_last_sent_payment()
-                                  : SentPayment{.edge_id = stream_.draw_recent_payment(random)};
+  const SentPayment payment = choose_payment(random, query);
   if (payment.edge_id == 0) return false;
   query.min_position = payment.seq;
   std::optional<CheckoutQuery> kind;

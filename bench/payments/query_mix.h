@@ -1,6 +1,7 @@
 // The checkout queries, and their mix.
 #pragma once
 
+#include <atomic>
 #include <optional>
 
 #include "bench/payments/payment_stream.h"
@@ -46,12 +47,18 @@ ParameterSet get_parameter_set(CheckoutQuery kind);
 void format_query_parameters(const GraphShape& shape, std::optional<CheckoutQuery> kind,
                              std::uint64_t payment_id, std::string& parameters);
 
+// The ids of carried payments start here, far above those of the stream.
+inline constexpr std::uint64_t kMinCarriedPaymentId = 1ULL << 48;
+// The upsert of a new, pending payment.
+Event make_carried_payment(const GraphShape& shape, std::uint64_t payment_id, TimestampMs time);
+
 // The template that runs all others in one request. It is the default of the checkout profile.
 inline constexpr std::string_view kCombinedTemplateName = "all";
 
 enum class PaymentChoice : std::uint8_t {
   kRecentlyConfirmed,
   kLastSent,  // The query waits for that payment, with `min_positions`.
+  kCarried,   // A new payment, which the request carries as its `events`.
 };
 
 class QueryMix final : public QuerySource {
@@ -66,6 +73,7 @@ class QueryMix final : public QuerySource {
 
  private:
   void combine_templates();
+  SentPayment choose_payment(Random& random, Query& query) const;
 
   const GraphShape& shape_;
   const PaymentStream& stream_;
@@ -73,6 +81,7 @@ class QueryMix final : public QuerySource {
   std::vector<QueryTemplate> templates_;
   // Each occurs in proportion to its share. Empty if the templates are combined.
   std::vector<std::size_t> template_indexes_;
+  mutable std::atomic<std::uint64_t> next_carried_id_;
 };
 
 }  // namespace epochgraph::bench

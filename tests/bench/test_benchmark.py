@@ -68,6 +68,17 @@ def test_checks_every_feature_of_the_checkout_profile(tmp_path: Path, protocol: 
     assert list(report["templates"]) == ["other_merchants", "largest_merchant"]
 
 
+def test_checks_checkouts_that_carry_their_payment(tmp_path: Path) -> None:
+    report = run_benchmark(
+        *(tmp_path, "--profile", "checkout", "--flagged-accounts", 100, "--scale", 0.001),
+        *("--seconds", 2, "--query-rate", 20),
+        "--driver-args=--timeout-ms 20000 --max-staleness-ms 0 --connections 8 --carry-payments",
+    )
+    assert report["wrong_answers"] == 0
+    assert report["checked_answers"] > report["uncertain_answers"]
+    assert len(report["checked_by_template"]) == 16
+
+
 def test_follower_checks_combined_requests_while_its_first_gateway_is_down(start_cluster, tmp_path):
     cluster = start_cluster(partitions=2, replicas=1)
     client = cluster.create_client()
