@@ -13,6 +13,7 @@ namespace {
 constexpr Duration kCheckInterval = 1ms;
 // An unanswered request may have been lost, so it is eventually sent to the same server again.
 constexpr Duration kResendDelay = 500ms;
+constexpr int kResendDelayDivisor = 2;
 // Added for reads of expensive queries, whose requests may be large.
 constexpr Duration kBackgroundHedgeDelay = 50ms;
 constexpr Duration kRetryDelayStep = 2ms;
@@ -507,7 +508,9 @@ bool ReadDispatcher::check_attempt(const Read& read, Attempt& attempt, Monotonic
     return true;
   }
   attempt.state = AttemptState::kOverdue;
-  attempt.retry_time = now + std::max(kResendDelay, kUnbudgetedDelayFactor * hedge_delay);
+  // A repetition of a read whose reply is on its way runs again, so the delay grows with the wait.
+  attempt.retry_time = now + std::max({kResendDelay, kUnbudgetedDelayFactor * hedge_delay,
+                                       (now - *read.watch_time) / kResendDelayDivisor});
   if (silence >= hedge_delay) {
     avoid_silent_server(attempt.server, now);
   } else {
@@ -544,8 +547,10 @@ std::optional<PartitionId> ReadDispatcher::find_stalled_partition(std::uint64_t 
 }
 
 void ReadDispatcher::release_read(std::uint64_t read_id, Read& read) {
+  // After a long wait, the other replicas probably have the read in their backlogs.
+  const bool is_late = read.watch_time && poll_time_ - *read.watch_time >= kResendDelay;
   for (const Attempt& attempt : read.attempts) {
-    if (attempt.was_deferred) {
+    if (attempt.was_deferred || (is_late && attempt.state != AttemptState::kRefused)) {
       context_.messenger.send_message(attempt.server, ReadCancel{read_id});
     }
   }

@@ -200,6 +200,19 @@ TEST_F(ReadDispatcherTest, CancellationReachesTheServerOfALongRead) {
   EXPECT_EQ(reply_count, 0);
 }
 
+TEST_F(ReadDispatcherTest, LateReadIsRepeatedRarelyAndCancelledOnTheOtherReplicas) {
+  for (const ServerId server : kReplicas) cluster.replicas[server].delay = 9s;
+  ASSERT_TRUE(start_read());
+  cluster.run_for(9100ms);
+  EXPECT_EQ(reply_count, 1);
+  int cancel_count = 0;
+  for (std::size_t index = 0; index < kReplicas.size(); ++index) {
+    EXPECT_LE(get_read_count(index), 8U);
+    cancel_count += cluster.replicas[kReplicas[index]].cancel_count;
+  }
+  EXPECT_EQ(cancel_count, 2);
+}
+
 TEST_F(ReadDispatcherTest, WaitsForAPausedPartitionAndReportsTheStall) {
   for (const ServerId server : kReplicas) cluster.get_loop(server).pause_tasks();
   const Result<std::uint64_t> read_id = start_read();

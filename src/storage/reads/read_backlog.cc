@@ -3,6 +3,8 @@
 namespace epochgraph::storage {
 
 bool ReadBacklog::try_push_read(const AcceptedRead& read) {
+  const std::pair id(read.sender, read.request.request_id);
+  if (!read.request.is_branch() && read_ids_.contains(id)) return true;
   const std::string_view payload = read.request.payload;
   const PlanFingerprint key = find_plan_fingerprint(payload);
   auto entry = queues_.find(key);
@@ -17,12 +19,13 @@ bool ReadBacklog::try_push_read(const AcceptedRead& read) {
   }
   entry->second.reads.push_back({read, std::string(payload)});
   entry->second.payload_bytes += payload.size();
+  if (!read.request.is_branch()) read_ids_.insert(id);
   ++read_count_;
   payload_bytes_ += payload.size();
   return true;
 }
 
-StoredRead ReadBacklog::pop_read() {
+std::optional<StoredRead> ReadBacklog::pop_read() {
   GRAPH_CHECK(!is_empty(), "pop_read on an empty backlog");
   auto entry = queues_.find(turns_.front());
   while (entry->second.turn_used_work >= turn_work_) {
@@ -41,6 +44,9 @@ StoredRead ReadBacklog::pop_read() {
     queues_.erase(entry);
     turns_.pop_front();
   }
+  const AcceptedRead& read = stored.read;
+  if (!read.request.is_branch() && read_ids_.erase({read.sender, read.request.request_id}) == 0)
+    return std::nullopt;
   return stored;
 }
 

@@ -5,9 +5,11 @@
 #pragma once
 
 #include <absl/container/flat_hash_map.h>
+#include <absl/container/flat_hash_set.h>
 
 #include <cstdint>
 #include <deque>
+#include <optional>
 #include <string>
 
 #include "storage/reads/read_execution.h"
@@ -34,10 +36,14 @@ class ReadBacklog {
   explicit ReadBacklog(WorkBudget turn_work) : turn_work_(turn_work) {}
 
   // Copies the payload. Returns false if the backlog is full. One query text may fill at most half
-  // of the space that the others leave.
+  // of the space that the others leave. A repetition of a read that is still here adds nothing.
   bool try_push_read(const AcceptedRead& read);
-  // Removes the oldest read of the query text whose turn it is. Requires !is_empty().
-  StoredRead pop_read();
+  // Removes the oldest read of the query text whose turn it is. Returns nullopt if that read was
+  // cancelled. Requires !is_empty().
+  std::optional<StoredRead> pop_read();
+  void cancel_read(ServerId sender, std::uint64_t request_id) {
+    read_ids_.erase({sender, request_id});
+  }
   // Charges `work` to the query text of `read`, if that has reads in the backlog.
   void charge_work(const AcceptedRead& read, WorkBudget work);
 
@@ -54,6 +60,8 @@ class ReadBacklog {
   const WorkBudget turn_work_;
   absl::flat_hash_map<PlanFingerprint, Queue> queues_;
   std::deque<PlanFingerprint> turns_;  // The keys of queues_. No queue is empty.
+  // Of the reads that are no branches and are not cancelled.
+  absl::flat_hash_set<std::pair<ServerId, std::uint64_t>> read_ids_;
   std::size_t read_count_ = 0;
   std::size_t payload_bytes_ = 0;
 };

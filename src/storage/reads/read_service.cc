@@ -164,7 +164,9 @@ WorkBudget ReadService::start_backlogged_reads(WorkBudget budget) {
   WorkBudget total_work = 0;
   for (StoredRead& stored : reads) {
     if (backlog_.is_empty() || total_work >= budget) break;
-    stored = backlog_.pop_read();
+    std::optional<StoredRead> next = backlog_.pop_read();
+    if (!next) continue;
+    stored = *std::move(next);
     const AcceptedRead& read = stored.bind_payload();
     WorkBudget work = kRefusalCost;
     if (now >= read.deadline) {
@@ -353,6 +355,7 @@ void ReadService::handle_cancel(ServerId sender, const ReadCancel& cancel) {
   admit_arrivals();
   if (cancelled_reads_.empty()) context_.loop.defer_task([this] { remove_cancelled_reads(); });
   cancelled_reads_.emplace(sender, cancel.request_id);
+  backlog_.cancel_read(sender, cancel.request_id);
 }
 
 void ReadService::remove_cancelled_reads() {
