@@ -182,12 +182,13 @@ void Snapshot::scan_index(LabelId label, const PropertyFilter& filter, ScanCurso
   const auto get_node_key = [&](const IndexKey& key) {
     return NodeKey{key.node_low, key.node_high, label};
   };
+  const IndexSelection selection = index->select_keys(filter.range, budget);
   std::array<IndexKey, kIndexBatchSize> batch;
   for (std::size_t count = batch.size(); count == batch.size();) {
     std::optional<IndexKey> last_key;
     if (cursor.state == ScanCursor::State::kInIndex)
       last_key = std::bit_cast<IndexCursor>(cursor.position).key;
-    count = index->read_keys(filter.range, last_key, order == IndexOrder::kDescending, batch);
+    count = index->read_keys(selection, last_key, order == IndexOrder::kDescending, batch);
     const std::span<const IndexKey> keys = std::span(batch).first(count);
     for (const IndexKey& key : keys) table.prefetch_slot(get_node_key(key));
     for (const IndexKey& key : keys) table.prefetch_record(get_node_key(key));

@@ -21,6 +21,11 @@ std::uint32_t hash_text(std::string_view text) {
   return static_cast<std::uint32_t>(XXH3_64bits(text.data(), text.size()));
 }
 
+IndexKey make_last_key(std::int64_t order) {
+  constexpr std::uint32_t kMaxWord = std::numeric_limits<std::uint32_t>::max();
+  return {order, kMaxWord, kMaxWord, std::numeric_limits<std::uint64_t>::max()};
+}
+
 }  // namespace
 
 IndexKey IndexKey::make_key(const Scalar& value, const NodeKey& node) {
@@ -29,9 +34,8 @@ IndexKey IndexKey::make_key(const Scalar& value, const NodeKey& node) {
 }
 
 std::pair<IndexKey, IndexKey> IndexKey::make_bounds(const ValueRange& range) {
-  constexpr std::uint32_t kMaxWord = std::numeric_limits<std::uint32_t>::max();
   IndexKey first{kMinCell, 0, 0, 0};
-  IndexKey last{kMaxCell, kMaxWord, kMaxWord, std::numeric_limits<std::uint64_t>::max()};
+  IndexKey last = make_last_key(kMaxCell);
   if (range.lower.type != ScalarType::kString && range.upper.type != ScalarType::kString) {
     const CellRange cells = make_cell_range(range);
     first.order = cells.min;
@@ -47,15 +51,32 @@ std::pair<IndexKey, IndexKey> IndexKey::make_bounds(const ValueRange& range) {
 void PropertyIndex::add_value(const Scalar& value, const NodeKey& node, UndoPosition position) {
   if (value.is_null() || is_suspended_) return;
   const auto [entry, is_new] = entries_.try_emplace(IndexKey::make_key(value, node));
-  if (is_new || entry->second.is_retired != 0)
-    value_bytes_ += ReplicatedColumn::estimate_value_bytes(id_type_, value);
+  if (is_new || entry->second.is_retired != 0) count_current_entry(entry, value);
   entry->second = {.position = is_new ? position : kBeforeAll};
+}
+
+void PropertyIndex::count_current_entry(Entries::const_iterator entry, const Scalar& value) {
+  value_bytes_ += ReplicatedColumn::estimate_value_bytes(id_type_, value);
+  if (value.type != ScalarType::kString) return;
+  const IndexKey& key = entry->first;
+  std::optional<std::uint32_t> other_hash;
+  // A bucket that the directory does not know has one hash besides this entry's.
+  for (const auto neighbor :
+       {entry == entries_.begin() ? entry : std::prev(entry), std::next(entry)}) {
+    if (neighbor != entries_.end() && neighbor->first.order == key.order &&
+        neighbor->first.text_hash != key.text_hash) {
+      other_hash = neighbor->first.text_hash;
+    }
+  }
+  if (other_hash && !texts_) texts_ = std::make_unique<TextDirectory>();
+  if (texts_) texts_->add_entry({key.order, key.text_hash, value.text}, other_hash);
 }
 
 void PropertyIndex::stage_value(const Scalar& value, const NodeKey& node) {
   // Bounds the memory that add_staged_values allocates, which no memory check precedes.
   constexpr std::size_t kMaxStagedKeyCount = 1 << 16;
   if (is_suspended_) return;
+  if (value.type == ScalarType::kString) return add_value(value, node);
   if (staged_keys_.size() == kMaxStagedKeyCount) add_staged_values();
   staged_keys_.push_back(IndexKey::make_key(value, node));
   value_bytes_ += ReplicatedColumn::estimate_value_bytes(id_type_, value);
@@ -73,35 +94,65 @@ void PropertyIndex::retire_value(const Scalar& value, const NodeKey& node, UndoP
   const IndexKey key = IndexKey::make_key(value, node);
   const auto [entry, is_new] = entries_.try_emplace(key);
   ++update_count_;
-  if (!is_new && entry->second.is_retired == 0)
-    value_bytes_ -= ReplicatedColumn::estimate_value_bytes(id_type_, value);
+  // An index that is being built may not have the value yet.
+  if (is_new || entry->second.is_retired != 0) count_current_entry(entry, value);
+  value_bytes_ -= ReplicatedColumn::estimate_value_bytes(id_type_, value);
+  if (texts_) texts_->retire_entry({key.order, key.text_hash, value.text}, position);
   if (entry->second.is_retired == 0 && entry->second.position >= applied_end) {
     entries_.erase(entry);
+    // The text is erased when this expires.
+    if (texts_) retired_.emplace_back(key, position);
     return;
   }
   entry->second = {.position = position, .is_retired = 1};
   retired_.emplace_back(key, position);
 }
 
-std::size_t PropertyIndex::read_keys(const ValueRange& range,
+IndexSelection PropertyIndex::select_keys(const ValueRange& range, WorkBudget& budget) const {
+  const auto [lowest, highest] = IndexKey::make_bounds(range);
+  IndexSelection selection{lowest, highest};
+  if (!texts_ || range.lower == range.upper) return selection;
+  const auto narrow_bucket = [&](std::int64_t order) {
+    if (auto hashes = texts_->select_hashes(order, range, budget))
+      selection.narrowed_buckets.push_back({order, *std::move(hashes)});
+  };
+  if (!range.lower.is_null()) narrow_bucket(lowest.order);
+  if (!range.upper.is_null() && (range.lower.is_null() || highest.order != lowest.order))
+    narrow_bucket(highest.order);
+  return selection;
+}
+
+std::size_t PropertyIndex::read_keys(const IndexSelection& selection,
                                      const std::optional<IndexKey>& last_key, bool is_descending,
                                      std::span<IndexKey> keys) const {
-  const auto [lowest, highest] = IndexKey::make_bounds(range);
-  const auto copy_keys = [&, &lowest = lowest, &highest = highest](auto entry, auto end) {
-    std::size_t count = 0;
-    for (; count < keys.size() && entry != end && lowest <= entry->first && entry->first <= highest;
-         ++entry) {
-      keys[count++] = entry->first;
-    }
-    return count;
+  std::size_t count = 0;
+  const auto accepts_entry = [&](auto entry, auto end) {
+    return count < keys.size() && entry != end && selection.lowest <= entry->first &&
+           entry->first <= selection.highest;
   };
   if (is_descending) {
-    return copy_keys(std::reverse_iterator(last_key ? entries_.lower_bound(*last_key)
-                                                    : entries_.upper_bound(highest)),
-                     entries_.rend());
+    std::reverse_iterator entry(last_key ? entries_.lower_bound(*last_key)
+                                         : entries_.upper_bound(selection.highest));
+    for (; accepts_entry(entry, entries_.rend()); ++entry) keys[count++] = entry->first;
+    return count;
   }
-  return copy_keys(last_key ? entries_.upper_bound(*last_key) : entries_.lower_bound(lowest),
-                   entries_.end());
+  auto entry = last_key ? entries_.upper_bound(*last_key) : entries_.lower_bound(selection.lowest);
+  while (accepts_entry(entry, entries_.end())) {
+    const IndexKey& key = entry->first;
+    const auto bucket =
+        std::ranges::find(selection.narrowed_buckets, key.order, &IndexSelection::Bucket::order);
+    if (bucket != selection.narrowed_buckets.end()) {
+      const auto hash = std::ranges::lower_bound(bucket->hashes, key.text_hash);
+      if (hash == bucket->hashes.end() || *hash != key.text_hash) {
+        entry = hash == bucket->hashes.end() ? entries_.upper_bound(make_last_key(key.order))
+                                             : entries_.lower_bound({key.order, *hash});
+        continue;
+      }
+    }
+    keys[count++] = key;
+    ++entry;
+  }
+  return count;
 }
 
 bool PropertyIndex::has_entries(const ValueRange& range, std::size_t count) const {
@@ -116,6 +167,8 @@ bool PropertyIndex::has_entries(const ValueRange& range, std::size_t count) cons
 bool PropertyIndex::has_current_entry(const Scalar& value, const NodeKey& node) const {
   const auto entry = entries_.find(IndexKey::make_key(value, node));
   if (entry == entries_.end() || entry->second.is_retired != 0) return false;
+  if (texts_ && !texts_->covers_text({entry->first.order, entry->first.text_hash, value.text}))
+    return false;
   const auto next = std::next(entry);
   return (entry == entries_.begin() || std::prev(entry)->first < entry->first) &&
          (next == entries_.end() || entry->first < next->first);
@@ -124,12 +177,14 @@ bool PropertyIndex::has_current_entry(const Scalar& value, const NodeKey& node) 
 std::size_t PropertyIndex::estimate_bytes() const {
   // The nodes of a B-tree are about three quarters full.
   return (entries_.size() * 4 / 3 + retired_.size() + staged_keys_.size()) *
-         sizeof(Entries::value_type);
+             sizeof(Entries::value_type) +
+         (texts_ ? texts_->estimate_bytes() : 0);
 }
 
 void PropertyIndex::discard_entries() {
   discarded_bytes_ = std::max<std::uint64_t>(discarded_bytes_, estimate_bytes());
   entries_.clear();
+  texts_.reset();
   retired_.clear();
   staged_keys_ = std::vector<IndexKey>();
   value_bytes_ = 0;
@@ -147,12 +202,13 @@ void PropertyIndex::erase_expired_entries(UndoPosition horizon, WorkBudget& budg
     }
     retired_.pop_front();
   }
+  if (texts_) texts_->erase_retired_texts(get_first_retired_position());
 }
 
 bool PropertyIndex::erase_entries(WorkBudget& budget) {
   for (; budget > 0 && !entries_.empty(); charge_work(budget, 2))
     entries_.erase(std::prev(entries_.end()));
-  return entries_.empty();
+  return entries_.empty() && (!texts_ || texts_->erase_texts(budget));
 }
 
 }  // namespace epochgraph::graph_internal

@@ -7,10 +7,12 @@
 #include <atomic>
 #include <cstdint>
 #include <deque>
+#include <memory>
 #include <utility>
 #include <vector>
 
 #include "graph/memory/undo_log.h"
+#include "graph/nodes/text_directory.h"
 #include "graph/scan.h"
 #include "model/index_statistics.h"
 
@@ -29,6 +31,18 @@ struct IndexKey {
   auto operator<=>(const IndexKey&) const = default;
 };
 
+// The keys that a value in a range can have.
+struct IndexSelection {
+  struct Bucket {
+    std::int64_t order = 0;
+    std::vector<std::uint32_t> hashes;  // Sorted. The keys with other hashes are not selected.
+  };
+
+  IndexKey lowest;
+  IndexKey highest;
+  std::vector<Bucket> narrowed_buckets;
+};
+
 class PropertyIndex {
  public:
   explicit PropertyIndex(ScalarType id_type) : id_type_(id_type) {}
@@ -43,9 +57,11 @@ class PropertyIndex {
   void retire_value(const Scalar& value, const NodeKey& node, UndoPosition position,
                     UndoPosition applied_end);
 
-  // Fills `keys` with the next keys after `last_key` that a value in `range` can have. Returns
-  // their number, which is less than keys.size() only at the end.
-  std::size_t read_keys(const ValueRange& range, const std::optional<IndexKey>& last_key,
+  // The result is valid until the next update.
+  IndexSelection select_keys(const ValueRange& range, WorkBudget& budget) const;
+  // Fills `keys` with the next keys after `last_key`, omitting none of `selection`. Returns their
+  // number, which is less than keys.size() only at the end.
+  std::size_t read_keys(const IndexSelection& selection, const std::optional<IndexKey>& last_key,
                         bool is_descending, std::span<IndexKey> keys) const;
   // True if there are at least `count` keys that a value in `range` can have.
   bool has_entries(const ValueRange& range, std::size_t count) const;
@@ -94,7 +110,10 @@ class PropertyIndex {
   };
   using Entries = absl::btree_map<IndexKey, Lifetime>;
 
+  void count_current_entry(Entries::const_iterator entry, const Scalar& value);
+
   Entries entries_;
+  std::unique_ptr<TextDirectory> texts_;  // Null until two strings share their first 8 bytes.
   std::vector<IndexKey> staged_keys_;
   std::deque<std::pair<IndexKey, UndoPosition>> retired_;
   const ScalarType id_type_;

@@ -19,6 +19,8 @@ constexpr std::uint64_t kColumnBytes = 12;
 constexpr std::uint64_t kUndoRecordBytes = 48;
 constexpr std::uint64_t kIndexEntryBytes = 48;
 constexpr std::uint64_t kRetiredIndexEntryBytes = 40;
+// See TextDirectory.
+constexpr std::uint64_t kListedTextBytes = 176;
 constexpr std::uint64_t kReplicatedValueBytes = 128;
 constexpr std::uint64_t kTombstoneBytes = 72;
 // A deadline is a replicated value, and an element of the set that orders the deadlines.
@@ -126,6 +128,7 @@ BatchCost BatchCostEstimator::estimate_cost(std::string_view records, const Cata
           continue;
         memory_bytes += kIndexEntryBytes + kRetiredIndexEntryBytes +
                         server_factor_ * (kReplicatedValueBytes + value.text.size());
+        if (!value.text.empty()) memory_bytes += kListedTextBytes + value.text.size();
         // The checkpoint of every replica holds the whole replicated index.
         if (!value.is_null() && catalog->is_copied(label, property))
           disk_bytes += broadcast_disk_factor_ * (kStoredReplicatedValueBytes + value.text.size());
