@@ -38,4 +38,11 @@ class ResumableTask {
   Handle handle_;
 };
 
+// Runs `task` to its end inside another ResumableTask, which pauses whenever `task` does.
+#define AWAIT_TASK(task)                                                \
+  do {                                                                  \
+    ResumableTask awaited_task = (task);                                \
+    while (!awaited_task.resume_task()) co_await std::suspend_always(); \
+  } while (false)
+
 }  // namespace epochgraph

@@ -1,4 +1,5 @@
-// Opcode::kShortestPaths: a bidirectional breadth-first search over memoized adjacency subqueries.
+// Opcode::kShortestPaths and kNearestPaths: a bidirectional breadth-first search over memoized
+// adjacency subqueries. Many targets share the side of their source.
 // A search outlives the evaluations of its row: it pauses when it needs the next level of the graph
 // or when the slice's budget is spent, and continues when the row is evaluated again.
 #pragma once

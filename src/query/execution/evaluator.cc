@@ -216,6 +216,7 @@ Value Evaluator::evaluate(const PlanExpression& expression) {
       }
       return resolve_subquery(expression.subplan);
     case Opcode::kShortestPaths:
+    case Opcode::kNearestPaths:
       return shortest_paths_.find_paths(expression);
   }
   return {};

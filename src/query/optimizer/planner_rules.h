@@ -63,6 +63,7 @@ enum class PlannerRule : std::uint8_t {
   kEdgeIdSeeks,
   kColumnBatches,
   kParallelCalls,
+  kNearestPaths,
   kCollectLimit,
 };
 inline constexpr PlannerRule kFirstVersion4Rule = PlannerRule::kCountSpellings;
@@ -121,6 +122,7 @@ inline constexpr auto kPlannerRuleNames = std::to_array<std::string_view>({
     "edge_id_seeks",
     "column_batches",
     "parallel_calls",
+    "nearest_paths",
     "collect_limit",
 });
 static_assert(kPlannerRuleNames.size() == static_cast<std::size_t>(PlannerRule::kCollectLimit) + 1);

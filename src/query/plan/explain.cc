@@ -159,6 +159,8 @@ class PlanPrinter {
         return fmt::format("subquery {}", expression.subplan);
       case Opcode::kShortestPaths:
         return fmt::format("shortest_paths({})", fmt::join(operands, ", "));
+      case Opcode::kNearestPaths:
+        return fmt::format("nearest_paths({})", fmt::join(operands, ", "));
       default:
         if (!expression.labels.empty()) operands.push_back(":" + format_labels(expression.labels));
         return fmt::format("{}({})", kOpcodeNames[static_cast<std::size_t>(expression.opcode)],

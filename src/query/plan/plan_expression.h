@@ -61,7 +61,16 @@ enum class Opcode : std::uint8_t {
   // operands[5], if present, gives one value per path of the length in `accumulator`: its edges, or
   // null if a predicate rejects it.
   kShortestPaths,
+  // The pairs [target, edge list] of the shortest paths from operands[0] to a set of targets, with
+  // the edges in reverse order if `is_reversed`. operands[1] is null, or a list of counts: only as
+  // many nearest targets as their sum are needed, and those that tie with them. operands[2] to [4]
+  // are as above. operands[5] lists at most kMinTestedTargetCount targets, and [6] all of them.
+  // operands[7] tells whether the node in `slot`, which has one of `labels`, is a target.
+  kNearestPaths,
 };
+
+// From this number of targets, a search first tests the nodes near its source.
+inline constexpr std::int64_t kMinTestedTargetCount = 1024;
 
 struct ShortestPathOptions {
   std::uint32_t min_length = 1;

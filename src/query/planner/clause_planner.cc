@@ -83,7 +83,7 @@ class BranchPlanner {
     builder_.get_plan().has_pattern = true;
     assigned_variables_.merge(list_match_variables(match).assigned);
     if (!match.is_optional) {
-      return plan_match(builder_, match,
+      return plan_match(builder_, match, remaining_.subspan(1),
                         builder_.is_enabled(PlannerRule::kGroupedStart)
                             ? find_grouped_node(match, remaining_.subspan(1))
                             : std::nullopt);
@@ -103,6 +103,7 @@ class BranchPlanner {
   // there is a match, so the matches are aggregated where they are instead of being collected.
   void plan_optional_aggregation(const MatchClause& match, const AggregateClause& aggregate) {
     remaining_ = remaining_.subspan(1);
+    const std::span<const Clause> following = remaining_;
     if (const auto* project = std::get_if<ProjectClause>(remaining_.data())) {
       plan_assignments(project->assignments);
       remaining_ = remaining_.subspan(1);
@@ -128,7 +129,7 @@ class BranchPlanner {
     const OperatorReference to_sink = builder_.add_operator(JumpOperator{});
     builder_.get_action<JumpOperator>(to_match).target = builder_.get_next_index();
     state_.allows_globals = false;
-    plan_match(builder_, match);
+    plan_match(builder_, match, following);
     std::vector<SlotAssignment> nulls = plan_columns(true);
     builder_.get_action<AssignOperator>(assign_nulls).assignments = std::move(nulls);
     builder_.get_action<JumpOperator>(to_sink).target = builder_.get_next_index();
@@ -151,7 +152,7 @@ class BranchPlanner {
     scope.entry.allows_globals = false;
     scope.entry.ignores_multiplicity = state_.ignores_multiplicity;
     builder_.begin_branch(scope);
-    plan_match(builder_, match);
+    plan_match(builder_, match, remaining_.subspan(1));
     builder_.finish_stage(OutputSink{});
     const SliceClause* slice = find_next_slice(remaining_);
     if (slice != nullptr && slice->limit && !slice->skip &&

@@ -4,6 +4,7 @@
 
 #include "query/planner/expression_planner.h"
 #include "query/planner/loop_planner.h"
+#include "query/planner/match_planner.h"
 #include "query/planner/step_planner.h"
 #include "query/planner/two_ended_loop.h"
 
@@ -76,33 +77,71 @@ PlanExpression plan_matched_edges(PlanBuilder& builder, const Traversal& travers
   return make_slot_reference(builder.store_in_slot(std::move(edges)));
 }
 
-PlanExpression plan_search(PlanBuilder& builder, const Traversal& traversal,
-                           const std::vector<const Expression*>& path_predicates) {
+// The search from the traversal's source, without the operands that depend on its kind of target.
+PlanExpression plan_search_from_source(PlanBuilder& builder, const Traversal& traversal,
+                                       Opcode opcode, PlanExpression end) {
   const Link& link = *traversal.link;
-  const Slot source = link.left->variable.value;
-  const Slot target = link.right->variable.value;
+  const Slot source = traversal.get_source().variable.value;
   const StepPlanner step(builder, traversal);  // Loads what the range bounds read, once per row.
   add_node_filters(builder, traversal.node_predicates, source);
-  add_node_filters(builder, traversal.node_predicates, target);
+  if (opcode == Opcode::kShortestPaths)
+    add_node_filters(builder, traversal.node_predicates, end.slot);
 
-  const Slot node = builder.add_slot("node");
-  const Slot length = builder.add_slot("limit");
-  PlanExpression search = make_operation(Opcode::kShortestPaths, make_slot_reference(source),
-                                         make_slot_reference(target));
-  search.slot = node;
-  search.accumulator = length;
-  search.operands.push_back(plan_adjacency_subquery(builder, traversal, false, node, length));
-  search.operands.push_back(plan_adjacency_subquery(builder, traversal, true, node, length));
-  search.operands.push_back(plan_matched_edges(builder, traversal));
-  if (!path_predicates.empty()) {
+  PlanExpression search = make_operation(opcode, make_slot_reference(source), std::move(end));
+  search.slot = builder.add_slot("node");
+  search.accumulator = builder.add_slot("limit");
+  for (const bool is_reversed : {traversal.is_reversed, !traversal.is_reversed}) {
     search.operands.push_back(
-        plan_exact_length_subquery(builder, traversal, path_predicates, length));
+        plan_adjacency_subquery(builder, traversal, is_reversed, search.slot, search.accumulator));
   }
+  search.operands.push_back(plan_matched_edges(builder, traversal));
   const VariableLength& bounds = *link.edge->variable_length;
   search.shortest_path = {bounds.min_length,
                           bounds.max_length.value_or(std::numeric_limits<std::uint32_t>::max()),
                           link.path->selector == PathSelector::kAllShortest};
   return search;
+}
+
+PlanExpression plan_search(PlanBuilder& builder, Traversal traversal,
+                           const std::vector<const Expression*>& path_predicates) {
+  traversal.is_reversed = false;
+  PlanExpression search =
+      plan_search_from_source(builder, traversal, Opcode::kShortestPaths,
+                              make_slot_reference(traversal.link->right->variable.value));
+  if (!path_predicates.empty()) {
+    search.operands.push_back(
+        plan_exact_length_subquery(builder, traversal, path_predicates, search.accumulator));
+  }
+  return search;
+}
+
+// A subquery for the nodes that `targets` matches, or for the first `max_count` of them.
+PlanExpression plan_target_list(PlanBuilder& builder, const Traversal& traversal,
+                                const MatchClause& targets, std::optional<std::int64_t> max_count) {
+  const Slot target = traversal.get_target().variable.value;
+  const SubplanScope scope = builder.begin_correlated_subplan(SubplanResult::kValues);
+  builder.begin_branch(scope);
+  plan_match(builder, targets);
+  add_node_filters(builder, traversal.node_predicates, target);
+  if (max_count) {
+    builder.finish_stage(
+        SortSink{.limit = builder.add_constant(make_int_literal(*max_count), false),
+                 .keeps_first_rows = true});
+  }
+  builder.finish_stage(OutputSink{{target}});
+  return builder.end_subplan(scope);
+}
+
+// A subquery for whether `targets` matches the node in `node`.
+PlanExpression plan_target_test(PlanBuilder& builder, MatchClause targets, Slot node) {
+  NodePattern& target = targets.paths[0].nodes[0];
+  target.is_bound = true;
+  const SubplanScope scope = builder.begin_correlated_subplan(SubplanResult::kExists);
+  builder.begin_branch(scope);
+  builder.add_assignments({{target.variable.value, make_slot_reference(node)}});
+  plan_match(builder, targets);
+  builder.finish_stage(OutputSink{});
+  return builder.end_subplan(scope);
 }
 
 // Whether any path joins two bound nodes is decided by a search from both ends.
@@ -189,6 +228,25 @@ void plan_shortest_paths(PlanBuilder& builder, const Traversal& traversal,
   const Slot paths = builder.store_in_slot(std::move(search));
   builder.add_unordered_unwind(
       {.list = make_slot_reference(paths), .slots = {link.get_variable()}});
+}
+
+void plan_nearest_paths(PlanBuilder& builder, const Traversal& traversal,
+                        std::vector<Expression> target_predicates, PlanExpression target_counts) {
+  const NodePattern& target = traversal.get_target();
+  const MatchClause targets{.paths = {{.nodes = {target}}},
+                            .predicates = std::move(target_predicates)};
+  PlanExpression search =
+      plan_search_from_source(builder, traversal, Opcode::kNearestPaths, std::move(target_counts));
+  search.is_reversed = traversal.is_reversed;
+  search.labels = target.labels;
+  search.operands.push_back(plan_target_list(
+      builder, traversal, targets, builder.get_settings().scale_threshold(kMinTestedTargetCount)));
+  search.operands.push_back(plan_target_list(builder, traversal, targets, std::nullopt));
+  search.operands.push_back(plan_target_test(builder, targets, search.slot));
+  const Slot paths = builder.store_in_slot(std::move(search));
+  builder.add_unordered_unwind({.list = make_slot_reference(paths),
+                                .slots = {target.variable.value, traversal.link->get_variable()},
+                                .has_tuples = true});
 }
 
 }  // namespace epochgraph

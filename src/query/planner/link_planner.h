@@ -22,4 +22,9 @@ void plan_traversal(PlanBuilder& builder, Traversal traversal);
 void plan_shortest_paths(PlanBuilder& builder, const Traversal& traversal,
                          const std::vector<const Expression*>& path_predicates);
 
+// Binds the target too, with one search for all nodes that satisfy `target_predicates`. For
+// `target_counts`, see operands[1] of Opcode::kNearestPaths.
+void plan_nearest_paths(PlanBuilder& builder, const Traversal& traversal,
+                        std::vector<Expression> target_predicates, PlanExpression target_counts);
+
 }  // namespace epochgraph

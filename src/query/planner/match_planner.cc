@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "query/optimizer/target_limit.h"
 #include "query/planner/element_id_start.h"
 #include "query/planner/expression_planner.h"
 #include "query/planner/link_planner.h"
@@ -20,7 +21,8 @@ constexpr std::size_t kMaxLinkCount = 128;
 
 class MatchPlanner {
  public:
-  MatchPlanner(PlanBuilder& builder, const MatchClause& match) : builder_(builder), match_(match) {
+  MatchPlanner(PlanBuilder& builder, const MatchClause& match, std::span<const Clause> following)
+      : builder_(builder), match_(match), following_(following) {
     std::set<VariableId> seen_nodes;
     for (const PathPattern& path : match.paths) {
       for (const NodePattern& node : path.nodes) {
@@ -78,6 +80,7 @@ class MatchPlanner {
       for (const Slot node : std::set(progress.unverified_nodes)) {
         progress.verify_node(builder_, node);
       }
+      if (candidates.size() == 1 && try_plan_nearest_paths(progress, *candidates[0])) return;
       if (!candidates.empty()) {
         if (!try_bind_element_id_list(builder_, progress, candidates))
           bind_best_start(builder_, progress, candidates);
@@ -285,6 +288,44 @@ class MatchPlanner {
     builder_.get_action<JumpOperator>(to_end).target = builder_.get_next_index();
   }
 
+  // Plans the rest of the clause if that is one shortest path from a bound node to `target`, and
+  // each remaining predicate tests the target, or each edge or node of the path.
+  bool try_plan_nearest_paths(const MatchProgress& progress, const NodePattern& target) {
+    if (!builder_.is_enabled(PlannerRule::kNearestPaths) || progress.pending_links.size() != 1)
+      return false;
+    const Link& link = *progress.pending_links[0];
+    const bool is_reversed = link.left->variable == target.variable;
+    if (!link.is_shortest_path() || is_reversed == (link.right->variable == target.variable))
+      return false;
+    MatchProgress remainder = progress;
+    Traversal traversal = remainder.make_traversal(link, is_reversed);
+    const std::uint32_t removed_count =
+        remainder.push_down_predicates(traversal, builder_.get_settings().disabled_rules);
+    std::vector<Expression> target_predicates;
+    for (const PendingPredicate& predicate : remainder.predicates) {
+      if (!remainder.is_ready(predicate, target.variable.value) ||
+          is_volatile(*predicate.expression))
+        return false;
+      if (!remainder.is_ready(predicate)) target_predicates.push_back(*predicate.expression);
+    }
+    remainder.apply_predicates(builder_, true);
+    choose_loop_mode(traversal, removed_count);
+    list_overlapping_links(remainder, traversal);
+    plan_nearest_paths(builder_, traversal, std::move(target_predicates),
+                       plan_target_counts(builder_, link, match_, following_));
+    remainder.unbound_variables.erase(target.variable.value);
+    remainder.unbound_variables.erase(link.get_variable());
+    remainder.pending_links.clear();
+    assign_paths(remainder);
+    return true;
+  }
+
+  void list_overlapping_links(const MatchProgress& progress, Traversal& traversal) const {
+    for (const Link* other : progress.planned_links) {
+      if (may_overlap(*traversal.link, *other)) traversal.overlapping_links.push_back(other);
+    }
+  }
+
   void plan_link(MatchProgress& progress, Traversal traversal) {
     const Link& link = *traversal.link;
     if (link.is_shortest_path()) progress.apply_predicates(builder_, true);
@@ -294,9 +335,7 @@ class MatchPlanner {
         progress.push_down_predicates(traversal, builder_.get_settings().disabled_rules);
     if (link.edge->variable_length) choose_loop_mode(traversal, removed_count);
     verify_traversal_reads(progress, traversal);
-    for (const Link* other : progress.planned_links) {
-      if (may_overlap(link, *other)) traversal.overlapping_links.push_back(other);
-    }
+    list_overlapping_links(progress, traversal);
     if (link.is_shortest_path()) {
       plan_shortest_paths(builder_, traversal, take_path_predicates(progress, link));
     } else {
@@ -389,6 +428,7 @@ class MatchPlanner {
 
   PlanBuilder& builder_;
   const MatchClause& match_;
+  const std::span<const Clause> following_;
   std::vector<const NodePattern*> nodes_;  // One per variable.
   std::vector<Link> links_;
 };
@@ -428,9 +468,9 @@ MatchVariables list_match_variables(const MatchClause& match) {
   return variables;
 }
 
-void plan_match(PlanBuilder& builder, const MatchClause& match,
+void plan_match(PlanBuilder& builder, const MatchClause& match, std::span<const Clause> following,
                 std::optional<Slot> preferred_start) {
-  MatchPlanner(builder, match).plan_clause(preferred_start);
+  MatchPlanner(builder, match, following).plan_clause(preferred_start);
 }
 
 }  // namespace epochgraph

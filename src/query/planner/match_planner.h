@@ -19,8 +19,10 @@ struct MatchVariables {
 
 MatchVariables list_match_variables(const MatchClause& match);
 
-// Ignores match.is_optional. Among equally selective starts, `preferred_start` is chosen.
+// Ignores match.is_optional. It may omit rows that cannot affect the `following` clauses.
+// Among equally selective starts, `preferred_start` is chosen.
 void plan_match(PlanBuilder& builder, const MatchClause& match,
+                std::span<const Clause> following = {},
                 std::optional<Slot> preferred_start = std::nullopt);
 
 }  // namespace epochgraph
