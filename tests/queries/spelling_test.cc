@@ -67,6 +67,8 @@ constexpr Spelling kSpellings[] = {
      "toString(n.id) = 'c8') RETURN length(p), count(*)"},
     {kTwoEndedLoop, 2,
      "MATCH p = (:Card {id: 'c5'})-[:LINKED*..200]-(:Card {id: 'absent'}) RETURN count(p)"},
+    {kEarlyConstantFilter, 0,
+     "MATCH (:Merchant {id: 0})<--(c) WITH DISTINCT c WHERE $three = 2 RETURN sum(c.tier)"},
     {kEdgeIdSeeks, 3,
      "MATCH (:Merchant {id: 0})<-[p:PAID]-() WHERE p.id IN [7, $three, 7] RETURN p.fee"},
     {kElementIdStart, 2, "MATCH (n) WHERE elementId(n) = $element RETURN n.id"},

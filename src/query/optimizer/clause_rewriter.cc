@@ -165,6 +165,18 @@ bool try_move_predicate(const Expression& predicate, bool is_only_test, std::spa
   return false;
 }
 
+// Repeats an invariant `predicate` before the `earlier` clauses that make no row out of none.
+void insert_early_filter(const Expression& predicate, std::vector<Clause>& earlier) {
+  auto position = earlier.end();
+  for (std::size_t count = 1; count <= std::min(earlier.size(), kMaxPassedClauses); ++count) {
+    const auto clause = earlier.end() - static_cast<std::ptrdiff_t>(count);
+    const auto* aggregate = std::get_if<AggregateClause>(&*clause);
+    if (aggregate != nullptr && aggregate->keys.empty()) break;
+    if (std::holds_alternative<MatchClause>(*clause)) position = clause;
+  }
+  if (position != earlier.end()) earlier.emplace(position, FilterClause{{predicate}});
+}
+
 // True if the clause's meaning does not depend on which of its variables are bound first.
 bool is_mergeable(const MatchClause& match) {
   std::size_t node_count = 0;
@@ -273,6 +285,13 @@ std::vector<Clause> rewrite_clauses(const PlannerRuleSet& disabled_rules, const 
     if ((match != nullptr || predicates != nullptr) && is_enabled(PlannerRule::kOrToIn)) {
       for (Expression& predicate : match != nullptr ? match->predicates : *predicates) {
         convert_alternatives_to_list(predicate, schema);
+      }
+    }
+    if (predicates != nullptr && is_enabled(PlannerRule::kEarlyConstantFilter)) {
+      // An earlier conjunct may guard a constant against its error.
+      for (const Expression& predicate : *predicates) {
+        if (!is_inlined_guard(predicate, &predicate - predicates->data())) break;
+        insert_early_filter(predicate, rewritten);
       }
     }
     if (predicates != nullptr && is_enabled(PlannerRule::kPredicateMove)) {

@@ -10,6 +10,7 @@ namespace epochgraph {
 
 // - `a.x = 1 OR a.x = 2` becomes `a.x IN [1, 2]`.
 // - A comparison of a property with a constant moves to the MATCH that binds the variable.
+// - A constant filter is also tested before the earlier patterns.
 // - A MATCH without a key or a bound node absorbs the next MATCH, which may offer a better start.
 // - `count(DISTINCT a.id)` and `WITH DISTINCT a RETURN count(*)` become `count(DISTINCT a)`.
 // The rows are the same, but an error may be raised for fewer or for other rows.

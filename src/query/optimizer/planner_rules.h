@@ -64,6 +64,8 @@ enum class PlannerRule : std::uint8_t {
   kColumnBatches,
   kParallelCalls,
   kNearestPaths,
+  kStagedEstimate,
+  kEarlyConstantFilter,
   kCollectLimit,
 };
 inline constexpr PlannerRule kFirstVersion4Rule = PlannerRule::kCountSpellings;
@@ -123,6 +125,8 @@ inline constexpr auto kPlannerRuleNames = std::to_array<std::string_view>({
     "column_batches",
     "parallel_calls",
     "nearest_paths",
+    "staged_estimate",
+    "early_constant_filter",
     "collect_limit",
 });
 static_assert(kPlannerRuleNames.size() == static_cast<std::size_t>(PlannerRule::kCollectLimit) + 1);

@@ -7,6 +7,7 @@
 #include "query/planner/expression_planner.h"
 #include "query/planner/link_planner.h"
 #include "query/planner/match_progress.h"
+#include "query/planner/start_estimate.h"
 #include "query/planner/start_planner.h"
 
 namespace epochgraph {
@@ -242,7 +243,7 @@ class MatchPlanner {
     if (const std::optional<Traversal> opposite = progress.find_opposite_traversal(traversal)) {
       plan_choice(
           progress, traversal, kSmallDegree,
-          [&] {
+          [&](const PlanExpression&) {
             return is_seek(progress, *opposite) ? make_int_literal(1)
                                                 : add_degree_estimate(*opposite);
           },
@@ -254,16 +255,18 @@ class MatchPlanner {
     if (start == nullptr || !builder_.get_state().is_single_row) return false;
     plan_choice(
         progress, traversal, kHubDegree,
-        [&] { return estimate_start_cost(builder_, progress, *start); },
+        [&](const PlanExpression& degree) {
+          return estimate_start_cost(builder_, progress, *start, {traversal, degree, following_});
+        },
         [&](MatchProgress& remainder) { bind_best_start(builder_, remainder, {start}); });
     return true;
   }
 
   // A row takes `traversal` if its degree is at most `small_degree` or the alternative's cost.
-  void plan_choice(const MatchProgress& progress, const Traversal& traversal,
-                   std::int64_t small_degree,
-                   absl::FunctionRef<PlanExpression()> estimate_alternative,
-                   absl::FunctionRef<void(MatchProgress&)> begin_alternative) {
+  void plan_choice(
+      const MatchProgress& progress, const Traversal& traversal, std::int64_t small_degree,
+      absl::FunctionRef<PlanExpression(const PlanExpression& degree)> estimate_alternative,
+      absl::FunctionRef<void(MatchProgress&)> begin_alternative) {
     const PlanExpression degree = add_degree_estimate(traversal);
     const RowState before = builder_.get_state();
     const auto add_jump_to_traversal = [&](PlanExpression limit) {
@@ -272,7 +275,7 @@ class MatchPlanner {
     };
     const OperatorReference if_small = add_jump_to_traversal(
         make_int_literal(builder_.get_settings().scale_threshold(small_degree)));
-    const OperatorReference if_cheaper = add_jump_to_traversal(estimate_alternative());
+    const OperatorReference if_cheaper = add_jump_to_traversal(estimate_alternative(degree));
     MatchProgress remainder = progress;
     begin_alternative(remainder);
     plan_remainder(std::move(remainder));

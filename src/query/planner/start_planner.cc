@@ -10,10 +10,6 @@
 namespace epochgraph {
 namespace {
 
-constexpr std::int64_t kMaxCountedNodes = 50'000;
-// Starting from a node costs about as much as following this many edges.
-constexpr std::int64_t kEdgesPerStartNode = 4;
-
 // From the most to the least selective.
 enum class StartKind : std::uint8_t {
   kKeyList,
@@ -260,25 +256,6 @@ bool depends_on_row(const PlanBuilder& builder, const Expression& expression) {
                               [&](Slot slot) { return builder.is_global(slot); });
 }
 
-// The number of nodes that an index start yields, counted up to kMaxCountedNodes.
-PlanExpression count_index_entries(PlanBuilder& builder, const MatchProgress& progress,
-                                   const Start& start) {
-  std::vector<Slot> imported;
-  for (const auto& [predicate, comparison] :
-       progress.list_comparisons(start.node->variable.value)) {
-    std::ranges::copy(list_free_variables(*comparison.bound), std::back_inserter(imported));
-  }
-  const SubplanScope scope = builder.begin_subplan(SubplanResult::kCount, imported);
-  builder.begin_branch(scope);
-  add_scan(builder, progress, start);
-  builder.finish_stage(SortSink{
-      .limit = builder.add_constant(
-          make_int_literal(builder.get_settings().scale_threshold(kMaxCountedNodes)), false),
-      .keeps_first_rows = true});
-  builder.finish_stage(OutputSink{});
-  return builder.end_subplan(scope);
-}
-
 }  // namespace
 
 const NodePattern* find_selective_start(const PlanBuilder& builder, const MatchProgress& progress,
@@ -291,23 +268,37 @@ const NodePattern* find_selective_start(const PlanBuilder& builder, const MatchP
   return best.node;
 }
 
-PlanExpression estimate_start_cost(PlanBuilder& builder, const MatchProgress& progress,
-                                   const NodePattern& node) {
+PlanExpression count_start_nodes(PlanBuilder& builder, const MatchProgress& progress,
+                                 const NodePattern& node, std::int64_t max_count) {
   const Start start = find_start(builder, progress, node);
-  const Slot count = builder.store_in_slot(
-      start.kind == StartKind::kKeyList
-          ? make_function_call("size",
-                               make_operation(Opcode::kDistinctElements,
-                                              compile_expression(builder, *start.comparison.bound)))
-          : count_index_entries(builder, progress, start));
+  if (start.kind == StartKind::kKeyList) {
+    return make_function_call("size",
+                              make_operation(Opcode::kDistinctElements,
+                                             compile_expression(builder, *start.comparison.bound)));
+  }
+  std::vector<Slot> imported;
+  for (const auto& [predicate, comparison] : progress.list_comparisons(node.variable.value))
+    std::ranges::copy(list_free_variables(*comparison.bound), std::back_inserter(imported));
+  const SubplanScope scope = builder.begin_subplan(SubplanResult::kCount, imported);
+  builder.begin_branch(scope);
+  add_scan(builder, progress, start);
+  builder.finish_stage(SortSink{.limit = builder.add_constant(make_int_literal(max_count), false),
+                                .keeps_first_rows = true});
+  builder.finish_stage(OutputSink{});
+  return builder.end_subplan(scope);
+}
 
-  return make_operation(
-      Opcode::kCase,
-      make_binary(make_slot_reference(count), BinaryOperator::kEqual,
-                  make_int_literal(builder.get_settings().scale_threshold(kMaxCountedNodes))),
-      make_int_literal(std::numeric_limits<std::int64_t>::max()),
-      make_binary(make_slot_reference(count), BinaryOperator::kMultiply,
-                  make_int_literal(kEdgesPerStartNode)));
+std::vector<const Expression*> list_index_predicates(const PlanBuilder& builder,
+                                                     const MatchProgress& progress,
+                                                     const NodePattern& node) {
+  const Start start = find_start(builder, progress, node);
+  if (start.kind == StartKind::kKeyList) return {};
+  if (start.kind != StartKind::kIndexRange) return {start.predicate};
+  std::vector<const Expression*> predicates;
+  for (const auto& [predicate, comparison] : progress.list_comparisons(node.variable.value)) {
+    if (comparison.name == start.comparison.name) predicates.push_back(predicate);
+  }
+  return predicates;
 }
 
 bool try_bind_key(PlanBuilder& builder, MatchProgress& progress, const NodePattern& node) {

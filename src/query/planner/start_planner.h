@@ -14,9 +14,13 @@ bool try_bind_key(PlanBuilder& builder, MatchProgress& progress, const NodePatte
 const NodePattern* find_selective_start(const PlanBuilder& builder, const MatchProgress& progress,
                                         const std::vector<const NodePattern*>& candidates);
 
-// The cost in edges of starting from that node, from the real number of its keys or index entries.
-PlanExpression estimate_start_cost(PlanBuilder& builder, const MatchProgress& progress,
-                                   const NodePattern& node);
+// The number of that node's keys, or of its index entries up to `max_count`.
+PlanExpression count_start_nodes(PlanBuilder& builder, const MatchProgress& progress,
+                                 const NodePattern& node, std::int64_t max_count);
+// The predicates that its index scan applies. Empty if it starts from a list of keys.
+std::vector<const Expression*> list_index_predicates(const PlanBuilder& builder,
+                                                     const MatchProgress& progress,
+                                                     const NodePattern& node);
 
 // Binds the one of `candidates` that promises the fewest rows.
 void bind_best_start(PlanBuilder& builder, MatchProgress& progress,
