@@ -57,6 +57,7 @@ figures are those of the commits that they describe; [docs/](../docs) has the cu
 | [Separate machines](design/separate-machines.md) | Peak load, scaling and 1,000 nodes on a slow network |
 | [Graceful shutdown](design/graceful-shutdown.md) | Rolling restarts and the loss of a zone |
 | [Admission by cost](design/admission-by-cost.md) | Separate queues for cheap and costly query texts |
+| [Ring queries and planner estimates](design/ring-queries.md) | One search for many targets; staged estimates; long common prefixes |
 | [Aggregates on hubs, and spellings that were slow](design/aggregate-passes-and-spellings.md) | One pass over a list; rewrites of equivalent queries |
 | [CSV cells that are valid but probably wrong](design/ambiguous-csv.md) | Refusing timestamps and null markers with two readings |
 | [The benchmark's production profile, and its generator and oracle at scale 100](design/benchmark-production-profile.md) | Data shaped like a real payments graph |
@@ -406,6 +407,7 @@ One entry for each bug of 0.2.0, and for each that a fix caused: who found it, i
 - [CRASH-78: a new leader forgets the charges of the backlog](bugs/CRASH-78-new-leader-forgets-charges.md)
 - [CRASH-79: a follower with a slow disk buffered too much of a snapshot](bugs/CRASH-79-snapshot-buffer.md)
 - [CRASH-80: the totals of a long list widen without a charge (open)](bugs/CRASH-80-uncharged-totals.md)
+- [CRASH-81: repeated reads kept overloaded replicas busy](bugs/CRASH-81-repeated-reads.md)
 - [SEC-1: input after a TLS `close_notify` was buffered without a limit](bugs/SEC-1-input-after-close-notify.md)
 - [SEC-2: request headers alone made a gateway allocate gigabytes](bugs/SEC-2-declared-body-size.md)
 - [SEC-3: clients without a token blocked other clients](bugs/SEC-3-clients-without-a-token.md)

@@ -112,6 +112,23 @@ Three alternating runs. The hypervisor withheld 0.5 to 4.6 CPU seconds per run, 
 The six cores were not profiled. The candidates are the [fixes of 0.2.1](cost-of-the-fixes.md), which cost 2.8 cores in the standard profile; the sixth sequencer, since the
 one nearly quiet run with five took 20.6; and the workers that the higher load activates.
 
+## With partial aggregates
+
+`ab00724f`, on an otherwise idle 32-core machine. No checked answer was wrong. The first two rows are alternating runs of 15 s at scale 0.25.
+
+| Profile | Query p99, ms | Server cores | Staleness p99, ms | Compared with |
+| --- | --- | --- | --- | --- |
+| Standard | 5.2, 4.7, 4.8 | 13.9, 13.5, 13.9 | 39, 38, 37 | `e4ed0b8`: 6.5, 5.6, 5.8 ms on 15.2, 14.9, 15.3 cores |
+| Production; the second run was disturbed, and the third did not finish | 10.4, 23.6 | 21.8, 21.3 | 64, 541 | `25a88fa`: 16.1, 14.3, 15.6 ms on 16.5, 16.6, 17.0 cores |
+
+The checkout profile at scale 1, in three runs of 25 s that did not alternate with another commit:
+
+| Offered checkouts/s | p99, ms | Late | CPU per checkout, ms | Events/s |
+| --- | --- | --- | --- | --- |
+| 200 | 201, 81, 67 | 11, 2.3, 1.7% | 14.5, 13.7, 11.4 | 250,000 |
+| 3,000 | 201, 166, 178 | 22, 13, 19% | 3.8, 3.5, 4.0 | 221,000, 250,000, 225,000 |
+| 8,000, once; 3,167 were answered | 233 | 99% | 4.5 | 199,000 |
+
 ## CPU time of a mapping
 
 Up to four threads map a source's messages. This is the CPU time of the mapping alone for the first message of each example,
