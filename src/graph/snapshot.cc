@@ -104,6 +104,13 @@ Scalar Snapshot::get_replicated_property(const NodeKey& key, PropertyId property
   return store_->replicated.get_store()->get_value(key, property, state_->epoch);
 }
 
+void Snapshot::read_replicated_property(
+    std::span<const NodeKey> keys, PropertyId property,
+    absl::FunctionRef<void(std::size_t, const Scalar&)> visitor) const {
+  for (const NodeKey& key : keys) count_neighbor_read(key, property);
+  store_->replicated.get_store()->read_values(keys, property, state_->epoch, visitor);
+}
+
 std::size_t Snapshot::prefetch_replicated_property(const EdgeView& edge,
                                                    PropertyId property) const {
   const EdgeRowView& row = edge.get_row();
@@ -238,7 +245,7 @@ inline const NodeRecord* Snapshot::find_edge_record(const EdgeScan& scan) const 
 }
 
 void Snapshot::scan_edges(const EdgeScan& scan, ScanCursor& cursor, WorkBudget& budget,
-                          EdgeVisitor visitor) const {
+                          EdgeVisitor visitor, BlockVisitor* block_visitor) const {
   if (cursor.is_done()) return;
   if (!can_resume_edge_scan(scan.list.edge_type, cursor)) [[unlikely]] {
     throw_error(ErrorCode::kUnavailable,
@@ -252,12 +259,12 @@ void Snapshot::scan_edges(const EdgeScan& scan, ScanCursor& cursor, WorkBudget& 
   if (cursor.state != ScanCursor::State::kStart) position = std::bit_cast<EdgeKey>(cursor.position);
   const AdjacencyList* list = record != nullptr ? record->find_list(scan.list) : nullptr;
   const bool is_done =
-      list == nullptr ||
-      (scan.folder != nullptr && list->row_count >= scan.folder->min_row_count
-           ? scan_with_folder(*store_, *state_, *record, *list, scan,
-                              cursor.state != ScanCursor::State::kStart, position, budget, visitor)
-           : EdgeScanner(*store_, *state_, *record, scan)
-                 .scan_tree(list->tree, position, budget, visitor));
+      list == nullptr || (scan.folder != nullptr && list->row_count >= scan.folder->min_row_count
+                              ? scan_with_folder(*store_, *state_, *record, *list, scan,
+                                                 cursor.state != ScanCursor::State::kStart,
+                                                 position, budget, visitor, block_visitor)
+                              : EdgeScanner(*store_, *state_, *record, scan, block_visitor)
+                                    .scan_tree(list->tree, position, budget, visitor));
   cursor = {is_done ? ScanCursor::State::kDone : ScanCursor::State::kInTable,
             std::bit_cast<CursorWords>(position),
             store_->get_edge_order(scan.list.edge_type, *state_)};

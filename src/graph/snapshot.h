@@ -18,6 +18,7 @@
 
 namespace epochgraph {
 namespace graph_internal {
+class BlockVisitor;
 struct EdgeRowView;
 struct EpochState;
 class NodeRecord;
@@ -102,6 +103,10 @@ class Snapshot {
   NodeView find_node(const NodeKey& key) const;
   // Reads a property in Catalog::replicated_properties of any node. Null if there is no such node.
   Scalar get_replicated_property(const NodeKey& key, PropertyId property) const;
+  // As get_replicated_property and count_neighbor_read for up to 64 keys of one label, with their
+  // cache misses overlapped. Calls `visitor(index, value)` for each value that is not null.
+  void read_replicated_property(std::span<const NodeKey> keys, PropertyId property,
+                                absl::FunctionRef<void(std::size_t, const Scalar&)> visitor) const;
   // One shard of the unexpired deadlines of the nodes of all partitions, in no specified order.
   static constexpr std::size_t kSuppressionShardCount = 512;
   std::vector<Suppression> read_suppressions(LabelId label, std::size_t shard_index) const;
@@ -139,9 +144,10 @@ class Snapshot {
   bool has_stable_edge_order(EdgeTypeId edge_type) const;
   // Visits the edges of a node that this partition owns, or this partition's fragment of a split
   // node. A node that does not exist has no edges. Requires can_scan_edges(scan.node). Throws
-  // kUnavailable unless can_resume_edge_scan, so that another replica serves the read.
-  void scan_edges(const EdgeScan& scan, ScanCursor& cursor, WorkBudget& budget,
-                  EdgeVisitor visitor) const;
+  // kUnavailable unless can_resume_edge_scan, so that another replica serves the read. An
+  // ascending scan offers `block_visitor` the blocks that scan.folder does not take.
+  void scan_edges(const EdgeScan& scan, ScanCursor& cursor, WorkBudget& budget, EdgeVisitor visitor,
+                  graph_internal::BlockVisitor* block_visitor = nullptr) const;
 
   // Counts the distinct neighbors or values of the edges that scan_edges would visit, until
   // count.is_done() or `budget` is not positive. The fragments of a split node have disjoint

@@ -18,6 +18,16 @@ std::size_t find_begin_index(const EdgeBlock& block, const EdgeKey& position) {
   return is_before_block ? 0 : block.find_lower_bound(position);
 }
 
+// Advances `position` to the first time that passes `filters`, if all keys of `block` have a time.
+EdgeKey skip_earlier_times(const EdgeBlock& block, const EdgeKey& position,
+                           std::span<const CellFilter> filters) {
+  constexpr std::size_t kMinRowCount = 8;  // Fewer are filtered faster.
+  if (block.get_time_column() == 0 || block.get_row_count() < kMinRowCount) return position;
+  const std::int64_t min_time = combine_filters(filters, block.get_time_column()).range.min;
+  return min_time > position.time && block.get_key(0).has_time() ? make_first_key(min_time)
+                                                                 : position;
+}
+
 bool has_text_addresses(const EdgeBlock& block, const RowLayout& layout) {
   if (!layout.text_coder->may_have_addresses()) return false;
   return std::ranges::any_of(layout.text_columns, [&](std::size_t column) {
@@ -42,14 +52,15 @@ bool has_split_row(const Store& store, const Catalog& catalog, const EdgeScan& s
 }  // namespace
 
 EdgeScanner::EdgeScanner(const Store& store, const EpochState& state, const NodeRecord& record,
-                         const EdgeScan& scan)
+                         const EdgeScan& scan, BlockVisitor* block_visitor)
     : store_(store),
       state_(state),
       scan_(scan),
       list_id_(record, scan.list),
       layout_(store.layouts[scan.list.edge_type.value]),
       is_split_(!state.catalog->split_nodes.empty() && state.catalog->is_split(scan.node)),
-      has_tombstones_(store.tombstones.has_label(scan.list.neighbor_label)) {
+      has_tombstones_(store.tombstones.has_label(scan.list.neighbor_label)),
+      block_visitor_(block_visitor) {
   add_key_filters();
   const EdgeIdHistory& edge_ids = store.edge_ids[scan.list.edge_type.value];
   if (const std::int64_t max_id = edge_ids.find_max_id(state.end);
@@ -311,7 +322,10 @@ bool EdgeScanner::scan_block(const EdgeBlock& block, const EdgeKey& end_key, Edg
                              WorkBudget& budget, EdgeVisitor visitor) {
   if (position >= end_) return true;
   if (must_read_rows()) prefetch_bytes(&block, block.get_size());
-  RowSelection selection(find_begin_index(block, position), find_end_index(block));
+  const std::size_t end_index = find_end_index(block);
+  RowSelection selection(
+      std::min(find_begin_index(block, skip_earlier_times(block, position, filters_)), end_index),
+      end_index);
   filter_rows(block, selection, budget);
   const bool is_unchanged = block.undo.head < state_.end;
   if (is_unchanged && selection.count == 0) return true;

@@ -45,8 +45,9 @@ struct EdgeRowView {
 // Ownership: the arguments of the constructor outlive the scanner.
 class EdgeScanner {
  public:
+  // `block_visitor` is as in set_block_visitor, or null.
   EdgeScanner(const Store& store, const EpochState& state, const NodeRecord& record,
-              const EdgeScan& scan);
+              const EdgeScan& scan, BlockVisitor* block_visitor = nullptr);
 
   // Visits the rows from `position`, or those below it if the scan is descending, and advances it.
   // Returns true if the scan is complete. It must be the last call on this scanner.

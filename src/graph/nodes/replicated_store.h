@@ -7,6 +7,7 @@
 
 #include <absl/container/btree_map.h>
 #include <absl/container/btree_set.h>
+#include <absl/functional/function_ref.h>
 
 #include <limits>
 #include <memory>
@@ -42,6 +43,9 @@ class ReplicatedStore {
 
   // The reads require a pin at or below `epoch`, which also keeps the returned strings valid.
   Scalar get_value(const NodeKey& key, PropertyId property, Epoch epoch) const;
+  // See Snapshot::read_replicated_property.
+  void read_values(std::span<const NodeKey> keys, PropertyId property, Epoch epoch,
+                   absl::FunctionRef<void(std::size_t, const Scalar&)> visitor) const;
   // See ReplicatedColumn::prefetch_values.
   void prefetch_values(const ReplicatedProperty& property, std::span<const std::uint64_t> key_lows,
                        Epoch epoch) const;

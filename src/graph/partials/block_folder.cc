@@ -14,6 +14,11 @@ const FoldRequest* BlockFolder::get_request() {
 }
 
 bool BlockFolder::try_add_rows(EdgeRows& rows, WorkBudget& budget) {
+  return (rows.get_row_count() >= folder_.min_row_count && try_fold_rows(rows, budget)) ||
+         (fallback_ != nullptr && fallback_->try_add_rows(rows, budget));
+}
+
+bool BlockFolder::try_fold_rows(EdgeRows& rows, WorkBudget& budget) {
   const FoldRequest* request = get_request();
   if (request == nullptr) return false;
   for (std::size_t index = 0; index < request->excluded_edges.size(); ++index) {

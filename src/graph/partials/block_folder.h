@@ -8,9 +8,11 @@ namespace epochgraph::graph_internal {
 
 class BlockFolder final : public BlockVisitor {
  public:
-  // The arguments outlive this object.
-  BlockFolder(EdgeFolder& folder, const Catalog& catalog) : folder_(folder), catalog_(catalog) {
-    min_row_count = folder.min_row_count;
+  // The arguments outlive this object. `fallback` may be null.
+  BlockFolder(EdgeFolder& folder, const Catalog& catalog, BlockVisitor* fallback)
+      : folder_(folder), catalog_(catalog), fallback_(fallback) {
+    min_row_count =
+        std::min(folder.min_row_count, fallback != nullptr ? fallback->min_row_count : SIZE_MAX);
   }
 
   // The result of EdgeFolder::prepare_request, which only the first call invokes.
@@ -22,8 +24,11 @@ class BlockFolder final : public BlockVisitor {
   void report_aggregate();
 
  private:
+  bool try_fold_rows(EdgeRows& rows, WorkBudget& budget);
+
   EdgeFolder& folder_;
   const Catalog& catalog_;
+  BlockVisitor* const fallback_;  // Is offered the blocks that `folder_` does not take.
   std::optional<const FoldRequest*> request_;
   // By excluded edge: a filter that it passes, and few other rows do.
   absl::InlinedVector<CellFilter, 2> exclusion_filters_;

@@ -274,9 +274,10 @@ bool fold_list(FoldedScan& read, BlockFolder& block_folder, bool is_resumed, Edg
 
 bool scan_with_folder(const Store& store, const EpochState& state, const NodeRecord& record,
                       const AdjacencyList& list, const EdgeScan& scan, bool is_resumed,
-                      EdgeKey& position, WorkBudget& budget, EdgeVisitor visitor) {
+                      EdgeKey& position, WorkBudget& budget, EdgeVisitor visitor,
+                      BlockVisitor* block_visitor) {
   FoldedScan read{store, state, record, list, scan};
-  BlockFolder block_folder(*scan.folder, *state.catalog);
+  BlockFolder block_folder(*scan.folder, *state.catalog, block_visitor);
   const bool is_done = fold_list(read, block_folder, is_resumed, position, budget, visitor);
   block_folder.report_aggregate();
   return is_done;

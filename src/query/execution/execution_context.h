@@ -57,9 +57,9 @@ struct ExecutionContext {
   // column.
   EdgeBatch edge_batch;
   std::vector<Slot> edge_batch_slots;
-  // On the coordinator, the segments of large containers. Each call frees one, and returns true if
-  // none is left.
+  // The segments of large containers. Each call frees one, and returns true if none is left.
   std::vector<absl::AnyInvocable<bool()>> garbage;
+  bool has_large_containers = false;  // Makes a sub-request use `garbage`, as the coordinator does.
 
   SharedValueTable shared_values{settings};
 
@@ -93,12 +93,13 @@ struct ExecutionContext {
   // For work that is already part of `thread_charged_work`.
   void deduct_recorded_work(WorkBudget cost) { budget -= cost; }
 
-  // Empties `segments`. A sub-request's containers are bounded by its page, so it frees them here.
+  // Empties `segments`. Most containers of a sub-request are bounded by its page, so it frees them
+  // here.
   template <typename Segment>
   void discard_segments(std::vector<Segment>& segments) {
     if (segments.empty()) return;
     std::vector<Segment> discarded = std::exchange(segments, {});
-    if (partitions != nullptr) return;
+    if (partitions != nullptr && !has_large_containers) return;
     garbage.emplace_back([discarded = std::move(discarded)]() mutable {
       discarded.pop_back();
       return discarded.empty();

@@ -15,38 +15,45 @@ void KeyedRows::reset(std::size_t width) {
   memory_.release_all();
 }
 
+[[gnu::noinline]] bool KeyedRows::try_merge_keys(std::uint32_t index, const Frame& frame,
+                                                 std::span<const Slot> key_slots) {
+  ExecutionContext& context = memory_.get_context();
+  const std::span<const Value> row = rows_.get_row(index);
+  const auto are_keys_equivalent = [&] {
+    for (std::size_t column = 0; column < key_slots.size(); ++column) {
+      if (!are_equivalent(row[column], frame[key_slots[column]])) return false;
+    }
+    return true;
+  };
+  if (!context.charge_comparisons(are_keys_equivalent)) return false;
+  for (std::size_t column = 0; column < key_slots.size() && context.plan->has_pattern; ++column) {
+    const Value& value = frame[key_slots[column]];
+    const Value& kept = row[column];
+    if (!value.has_same_bits(kept) &&
+        context.charge_comparisons([&] { return compare_representations(value, kept); }) < 0) {
+      rows_.replace_value(index, column, value);
+    }
+  }
+  return true;
+}
+
 std::pair<std::uint32_t, bool> KeyedRows::find_or_add(const Frame& frame,
                                                       std::span<const Slot> slots,
-                                                      std::size_t key_count) {
+                                                      std::size_t key_count, std::uint64_t hash) {
   std::pair<std::uint32_t, bool> result{0, rows_.get_row_count() == 0};
   if (key_count > 0) {
-    std::uint64_t hash = 0;
-    for (const Slot slot : slots.first(key_count)) {
-      hash = hash * kGoldenRatioBits + hash_value(frame[slot]);
-    }
     result = index_.find_or_add(hash, [&](std::uint32_t index) {
-      const std::span<const Value> row = rows_.get_row(index);
-      return memory_.get_context().charge_comparisons([&] {
-        for (std::size_t column = 0; column < key_count; ++column) {
-          if (!are_equivalent(row[column], frame[slots[column]])) return false;
-        }
-        return true;
-      });
+      const Value* row = rows_.get_row(index).data();
+      for (std::size_t column = 0; column < key_count; ++column) {
+        if (!row[column].has_same_bits(frame[slots[column]]))
+          return try_merge_keys(index, frame, slots.first(key_count));
+      }
+      return true;
     });
   }
   if (result.second) {
     rows_.append_row(frame, slots);
     memory_.add_bytes(HashIndex::kBytesPerEntry);
-    return result;
-  }
-  ExecutionContext& context = memory_.get_context();
-  for (std::size_t column = 0; column < key_count; ++column) {
-    const Value& value = frame[slots[column]];
-    const Value& kept = rows_.get_row(result.first)[column];
-    if (!value.has_same_bits(kept) && context.plan->has_pattern &&
-        context.charge_comparisons([&] { return compare_representations(value, kept); }) < 0) {
-      rows_.replace_value(result.first, column, value);
-    }
   }
   return result;
 }
@@ -75,7 +82,7 @@ void GroupTable::start(const GroupSink& sink, Slot argument_index, const Frame& 
   group_counts_.reset(argument_index);
 }
 
-void GroupTable::count_toward_limit(const Frame& frame) {
+[[gnu::noinline]] void GroupTable::count_toward_limit(const Frame& frame) {
   if (!stops_at_ordinal()) {
     const bool is_correlated = key_count_ > sink_->keys.size();
     is_complete_ = ++group_counts_.get_counter(frame) >= end_count_ && !is_correlated;
@@ -109,9 +116,8 @@ void GroupTable::clear() {
   reset_buffer(least_ordinals_);
 }
 
-std::size_t GroupTable::find_or_add_group(const Frame& frame) {
-  if (key_count_ == 0 && states_.get_row_count() > 0) return 0;
-  const auto [group, is_new] = groups_.find_or_add(frame, slots_, key_count_);
+[[gnu::flatten]] std::size_t GroupTable::find_or_add_group(const Frame& frame, std::uint64_t hash) {
+  const auto [group, is_new] = groups_.find_or_add(frame, slots_, key_count_, hash);
   if (is_new) {
     GRAPH_CHECK(group == states_.get_row_count() && drained_count_ == 0,
                 "group {} joins a table of {} groups, of which {} are drained", group,
@@ -168,38 +174,21 @@ void GroupTable::count_distinct_value(std::size_t group, std::size_t column, con
   states_.get_row(group)[column].add_rows(1);
 }
 
-template <typename Update>
-void GroupTable::update_state(AggregateState& state, Update update) {
-  const std::size_t previous_size = state.get_byte_size();
-  const std::size_t size = context_.charge_comparisons([&] {
-    update();
-    return state.get_byte_size();
-  });
-  if (size <= previous_size) return;
-  memory_.add_bytes(size - previous_size);
-  // The result of collect() or of a percentile is computed in one step.
-  context_.functions.check_loop_time(size);
+void GroupTable::add_value(AggregateState& state, const Value& argument, const Value& percentile) {
+  update_state(state, [&] { state.add_value(argument, percentile); });
 }
 
 void GroupTable::add_row(const Frame& frame) {
   const std::size_t group = find_or_add_group(frame);
   const std::span<AggregateState> states = states_.get_row(group);
+  const Value null;
   for (std::size_t index = 0; index < states.size(); ++index) {
     const AggregateColumn& column = sink_->aggregates[index];
-    AggregateState& state = states[index];
     if (column.argument == kNoSlot) {
-      state.add_rows(1);
-    } else if (const Value& argument = frame[column.argument]; argument.is_null()) {
-      // Every aggregate ignores null.
-    } else if (column.function == AggregateFunction::kCount && !column.is_distinct) {
-      state.add_rows(1);
-    } else if (is_counted_here(column)) {
-      count_distinct_value(group, index, argument);
-    } else if (!state.try_add_integer(argument)) {
-      update_state(state, [&] {
-        state.add_value(argument,
-                        column.percentile == kNoSlot ? Value() : frame[column.percentile]);
-      });
+      states[index].add_rows(1);
+    } else {
+      add_argument(states[index], group, index, frame[column.argument],
+                   column.percentile == kNoSlot ? null : frame[column.percentile]);
     }
   }
 }

@@ -4,6 +4,7 @@
 #pragma once
 
 #include <cstdint>
+#include <optional>
 #include <string>
 #include <string_view>
 #include <utility>
@@ -28,7 +29,7 @@ class HashIndex {
   template <typename Predicate>
   [[gnu::always_inline]] std::pair<std::uint32_t, bool> find_or_add(std::uint64_t hash,
                                                                     Predicate is_equal) {
-    const auto short_hash = static_cast<std::uint32_t>(hash ^ (hash >> 32));
+    const std::uint32_t short_hash = shorten_hash(hash);
     Table* table = &get_table(short_hash);
     while (table->entry_count * std::size_t{2} >= table->buckets.size()) [[unlikely]] {
       grow_table(short_hash);
@@ -44,6 +45,16 @@ class HashIndex {
       }
       if (bucket.hash == short_hash && is_equal(bucket.entry)) return {bucket.entry, false};
     }
+  }
+
+  // Hints for prefetching. The second returns the entry that find_or_add would test first, if that
+  // is in the first bucket.
+  void prefetch_bucket(std::uint64_t hash) const { __builtin_prefetch(find_first_bucket(hash)); }
+  std::optional<std::uint32_t> find_first_entry(std::uint64_t hash) const {
+    const Bucket* bucket = find_first_bucket(hash);
+    if (bucket == nullptr || bucket->entry == kEmpty || bucket->hash != shorten_hash(hash))
+      return std::nullopt;
+    return bucket->entry;
   }
 
  private:
@@ -62,6 +73,15 @@ class HashIndex {
 
   std::size_t get_directory_index(std::uint32_t hash) const {
     return std::uint64_t{hash} << depth_ >> 32;
+  }
+  static std::uint32_t shorten_hash(std::uint64_t hash) {
+    return static_cast<std::uint32_t>(hash ^ (hash >> 32));
+  }
+  const Bucket* find_first_bucket(std::uint64_t hash) const {
+    const std::uint32_t short_hash = shorten_hash(hash);
+    const std::vector<Bucket>& buckets =
+        (depth_ == 0 ? only_table_ : tables_[directory_[get_directory_index(short_hash)]]).buckets;
+    return buckets.empty() ? nullptr : &buckets[short_hash & (buckets.size() - 1)];
   }
   Table& get_table(std::uint32_t hash) {
     if (depth_ == 0) return only_table_;

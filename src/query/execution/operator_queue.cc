@@ -52,12 +52,8 @@ void OperatorQueue::clear() {
   progress_.unwound_list = {};
 }
 
-void OperatorQueue::append_row(const Frame& frame, PartitionId partition,
-                               const OperatorCursor* cursor) {
-  rows_.append_row(frame, slots_,
-                   cursor == nullptr
-                       ? Value::make_int(partition.value)
-                       : Value::make_string(encode_to_string(ScanPosition(partition, *cursor))));
+Value OperatorQueue::encode_position(PartitionId partition, const OperatorCursor& cursor) {
+  return Value::make_string(encode_to_string(ScanPosition(partition, cursor)));
 }
 
 void OperatorQueue::suspend_row(const Frame& frame) {
@@ -83,11 +79,9 @@ void OperatorQueue::save_active_row(const Frame& frame) {
 void OperatorQueue::dequeue_row(Frame& frame) {
   GRAPH_CHECK(dequeued_count_ < rows_.get_row_count(), "operator {} has no queued row",
               operator_index_);
-  const bool keeps_order = source_ == kNoSlot;
   if (prefetched_count_ > 0) --prefetched_count_;
-  const std::size_t index = keeps_order ? dequeued_count_++ : rows_.get_row_count() - 1;
-  const Value& position = rows_.get_row(index).back();
-  rows_.load_row(index, slots_, frame);
+  const Value position =
+      source_ == kNoSlot ? take_first_row(frame) : rows_.take_last_row(slots_, frame);
   if (position.is_int()) {
     progress_.partition = get_partition(position);
     progress_.cursor.restart_at(0);
@@ -95,12 +89,16 @@ void OperatorQueue::dequeue_row(Frame& frame) {
     std::tie(progress_.partition, progress_.cursor) = decode_position(position);
   }
   progress_.unwound_list = {};
-  if (!keeps_order) {
-    rows_.remove_last_row();
-  } else if (dequeued_count_ == rows_.get_row_count()) {
+}
+
+Value OperatorQueue::take_first_row(Frame& frame) {
+  rows_.load_row(dequeued_count_, slots_, frame);
+  Value position = rows_.get_row(dequeued_count_).back();
+  if (++dequeued_count_ == rows_.get_row_count()) {
     rows_.reset(rows_.get_width());
     dequeued_count_ = 0;
   }
+  return position;
 }
 
 void OperatorQueue::append_prefetch_keys(LocalPartitions& partitions, const Frame& frame,

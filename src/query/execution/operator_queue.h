@@ -38,7 +38,11 @@ class OperatorQueue {
   bool has_rows() const { return rows_.get_row_count() > 0 || has_active_row(); }
 
   // `cursor` may be null.
-  void append_row(const Frame& frame, PartitionId partition, const OperatorCursor* cursor);
+  void append_row(const Frame& frame, PartitionId partition, const OperatorCursor* cursor) {
+    rows_.append_row(
+        frame, slots_,
+        cursor == nullptr ? Value::make_int(partition.value) : encode_position(partition, *cursor));
+  }
   // The row waits outside the queue until resume_rows.
   void suspend_row(const Frame& frame);
   // Returns true if any row was suspended. The queue must then have no other rows.
@@ -66,7 +70,10 @@ class OperatorQueue {
 
  private:
   bool has_active_row() const { return active_row_.get_row_count() > 0; }
+  static Value encode_position(PartitionId partition, const OperatorCursor& cursor);
   void dequeue_row(Frame& frame);
+  // Loads and removes the oldest row, and returns its position.
+  Value take_first_row(Frame& frame);
 
   const Operator* operator_ = nullptr;
   std::uint32_t operator_index_ = 0;

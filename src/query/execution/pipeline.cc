@@ -4,6 +4,7 @@
 #include <algorithm>
 #include <limits>
 
+#include "query/execution/pipeline_batches.h"
 #include "query/execution/simple_expressions.h"
 #include "query/subrequest/local_partitions.h"
 
@@ -23,6 +24,8 @@ Pipeline::Pipeline(ExecutionContext& context, Frame& frame, PipelineHost& host)
       scheduler_(context, frame),
       forwarder_(context, frame, host) {}
 
+Pipeline::~Pipeline() = default;
+
 void Pipeline::start(const Stage& stage, Sink* sink) {
   GRAPH_CHECK(stage.row_slots.size() == stage.operators.size() + 1,
               "a stage of subplan {} has not been analyzed", stage.subplan);
@@ -31,7 +34,11 @@ void Pipeline::start(const Stage& stage, Sink* sink) {
   sink_ = sink;
   forwards_long_rows_ = false;
   long_expression_ = nullptr;
-  if (context_.partitions != nullptr) reader_.start(stage, sink);
+  satisfied_edge_count_ = context_.edge_count;
+  if (context_.partitions != nullptr) {
+    reader_.start(stage, sink);
+    if (!batches_) batches_ = std::make_unique<BatchRunner>(*this);
+  }
   scheduler_.start(stage);
   forwarder_.start(stage);
 }
@@ -41,6 +48,7 @@ void Pipeline::clear() {
   evaluator_.reset();
   reader_.reset();
   forwarder_.clear();
+  if (batches_) batches_->clear();
 }
 
 [[gnu::always_inline]] inline std::uint32_t Pipeline::apply_operator(const FilterOperator& filter,
@@ -119,6 +127,15 @@ std::uint32_t Pipeline::apply_operator(const ScanNodesOperator& scan, std::uint3
   return scan.labels.empty() ? kRowEnded : broadcast_row(index);
 }
 
+// Reading the same copy in all sub-requests keeps it in the cache.
+const Snapshot* Pipeline::find_copy_snapshot() {
+  LocalPartitions& partitions = *context_.partitions;
+  const PartitionId target = partitions.get_target();
+  const Snapshot* snapshot =
+      partitions.find_snapshot(context_.plan->partition_groups[target.value]);
+  return snapshot != nullptr ? snapshot : partitions.find_snapshot(target);
+}
+
 std::uint32_t Pipeline::apply_operator(const LoadNodeOperator& load, std::uint32_t index) {
   const Value& node = frame_[load.node];
   const auto* access =
@@ -129,10 +146,7 @@ std::uint32_t Pipeline::apply_operator(const LoadNodeOperator& load, std::uint32
   }
   const Snapshot* snapshot = nullptr;
   if (access->location == DataLocation::kAnyPartition && context_.partitions != nullptr) {
-    // Every partition has a copy. Reading the same one in all sub-requests keeps it in the cache.
-    const PartitionId target = context_.partitions->get_target();
-    snapshot = context_.partitions->find_snapshot(context_.plan->partition_groups[target.value]);
-    if (snapshot == nullptr) snapshot = context_.partitions->find_snapshot(target);
+    snapshot = find_copy_snapshot();
   } else if (access->location != DataLocation::kNowhere &&
              !reader_.is_visiting(node.get_node_key())) {
     return route_row(index, context_.plan->catalog->get_owner(node.get_node_key()));

@@ -2,7 +2,8 @@
 //
 // A row passes through the operators in the frame, until it reaches one that yields several rows or
 // reads a partition. It then waits in that operator's queue (see RowScheduler), or is forwarded
-// if the partition is elsewhere (see RowForwarder).
+// if the partition is elsewhere (see RowForwarder). On a storage server, most rows that an
+// expansion yields pass the next operators together (see pipeline_batches.h).
 #pragma once
 
 #include <cstdint>
@@ -21,6 +22,7 @@ class Pipeline {
  public:
   // The arguments outlive this object.
   Pipeline(ExecutionContext& context, Frame& frame, PipelineHost& host);
+  ~Pipeline();
 
   // Without a `sink`, finished rows go to the coordinator.
   void start(const Stage& stage, Sink* sink);
@@ -45,6 +47,8 @@ class Pipeline {
   Evaluator& get_evaluator() { return evaluator_; }
 
  private:
+  class BatchRunner;
+
   // An attempt that fails costs an exception. After this many in a row, rows are forwarded untried.
   static constexpr std::uint32_t kMaxLongRowAttempts = 128;
 
@@ -90,14 +94,18 @@ class Pipeline {
   std::uint32_t enqueue_row(std::uint32_t index, PartitionId partition,
                             const OperatorCursor* cursor = nullptr);
 
+  // Any local partition, for the properties of which each has a copy.
+  const Snapshot* find_copy_snapshot();
+
   bool run_active_row(OperatorQueue& queue);
   bool run_unwind(const UnwindOperator& unwind, std::uint32_t index,
                   OperatorQueue::Progress& progress);
   bool run_expand(std::uint32_t index, PartitionId partition, OperatorCursor& cursor);
+  GraphReader::BatchTarget find_batch_target(const ExpandOperator& expand, std::uint32_t index);
   bool emit_row(std::uint32_t index, std::uint64_t row_count = kPlainRow);
   bool emit_scanned_row(std::uint32_t index, OperatorCursor& cursor);
   Value get_sort_bound(const std::optional<PushedSortKey>& key) const;
-  bool is_row_obsolete() const;
+  bool is_row_obsolete();
 
   ExecutionContext& context_;
   Frame& frame_;
@@ -110,9 +118,12 @@ class Pipeline {
   const PlanExpression* long_expression_ = nullptr;
   std::uint32_t long_row_count_ = 0;
   std::size_t enqueued_count_ = 0;  // Since the active row last resumed.
+  // ExecutionContext::edge_count at start(), or when a row was last found obsolete.
+  std::uint64_t satisfied_edge_count_ = 0;
   std::int64_t next_ordinal_ = 0;
   RowScheduler scheduler_;
   RowForwarder forwarder_;
+  std::unique_ptr<BatchRunner> batches_;  // Null on the coordinator, and until the first start().
 };
 
 }  // namespace epochgraph

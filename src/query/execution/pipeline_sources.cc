@@ -1,5 +1,5 @@
 // The operators that take their rows from a queue: they read a partition or yield several rows.
-#include "query/execution/pipeline.h"
+#include "query/execution/pipeline_batches.h"
 #include "query/subrequest/local_partitions.h"
 
 namespace epochgraph {
@@ -7,6 +7,8 @@ namespace {
 
 // An operator pauses after it has queued this many rows for later operators.
 constexpr std::size_t kBatchSize = 256;
+// Unless more follow, fewer rows pass the operators faster one by one.
+constexpr std::size_t kMinColumnRowCount = 4;
 
 }  // namespace
 
@@ -25,6 +27,13 @@ bool Pipeline::run(std::uint32_t first_index) {
   scheduler_.end_stall();
   while (sink_ == nullptr || !sink_->is_complete()) {
     OperatorQueue* const queue = scheduler_.select_next_queue(first_index);
+    if (batches_ && batches_->has_rows() &&
+        (queue == nullptr || !batches_->accepts_rows(queue->get_operator_index()) ||
+         (sink_ != nullptr && sink_->can_stop_early()))) {
+      if (context_.budget <= 0) return false;
+      batches_->run_batch();
+      continue;
+    }
     if (queue == nullptr) break;
     if (context_.budget <= 0 || !scheduler_.prefetch_rows(*queue)) return false;
     const ReadLatchScope latch_scope;
@@ -46,8 +55,10 @@ bool Pipeline::run(std::uint32_t first_index) {
   return true;
 }
 
-bool Pipeline::is_row_obsolete() const {
-  return sink_ != nullptr && sink_->can_stop_early() && sink_->is_satisfied(frame_);
+bool Pipeline::is_row_obsolete() {
+  if (sink_ == nullptr || !sink_->can_stop_early() || !sink_->is_satisfied(frame_)) return false;
+  satisfied_edge_count_ = context_.edge_count;
+  return true;
 }
 
 // Passes on a row that the operator `index` yielded. Returns false if that operator should pause.
@@ -55,7 +66,7 @@ bool Pipeline::is_row_obsolete() const {
                                                       std::uint64_t row_count) {
   push_row(index + 1, row_count);
   return context_.budget > 0 && enqueued_count_ < context_.settings.scale_threshold(kBatchSize) &&
-         !is_row_obsolete();
+         !is_row_obsolete() && !(batches_ && batches_->is_full());
 }
 
 bool Pipeline::emit_scanned_row(std::uint32_t index, OperatorCursor& cursor) {
@@ -103,6 +114,27 @@ Value Pipeline::get_sort_bound(const std::optional<PushedSortKey>& key) const {
   return bound != nullptr ? *bound : Value();
 }
 
+GraphReader::BatchTarget Pipeline::find_batch_target(const ExpandOperator& expand,
+                                                     std::uint32_t index) {
+  const QuerySettings& settings = context_.settings;
+  const bool can_stop_early = sink_ != nullptr && sink_->can_stop_early();
+  // A label scan would have to pause after every node that has a row.
+  const bool is_in_scan = reader_.is_scanning_nodes();
+  if (expand.counts_edges || expand.sort_key || (can_stop_early && is_in_scan) ||
+      contains_rule(settings.disabled_rules, PlannerRule::kColumnBatches) ||
+      std::cmp_less(settings.max_row_bytes, expand.loads.size() * ColumnBatch::kMaxValueBytes)) {
+    return {};
+  }
+  ColumnBatch* const batch = batches_->find_open_batch(index);
+  const bool has_other_rows =
+      !can_stop_early && (batches_->has_rows() || is_in_scan || scheduler_.has_queued_rows(index));
+  return {
+      .batch = batch,
+      .min_block_rows = has_other_rows ? 1 : settings.scale_threshold(kMinColumnRowCount),
+      .first_needed_edge = can_stop_early ? satisfied_edge_count_ : GraphReader::kNeedsAllEdges,
+      .pause_row_count = can_stop_early ? 1 : settings.scale_threshold(ColumnBatch::kFullRowCount)};
+}
+
 bool Pipeline::run_expand(std::uint32_t index, PartitionId partition, OperatorCursor& cursor) {
   const auto& expand = std::get<ExpandOperator>(stage_->operators[index].action);
   const Snapshot& snapshot = context_.partitions->get_snapshot(partition);
@@ -112,18 +144,20 @@ bool Pipeline::run_expand(std::uint32_t index, PartitionId partition, OperatorCu
                 "this replica of partition {} lacks its fragment of a split node", partition);
   }
   if (stage_->operators[index].chunk_index != kNoSlot) {
-    return reader_.expand_edges(expand, snapshot, cursor, {}, [&](std::uint64_t /*row_count*/) {
+    return reader_.expand_edges(expand, snapshot, cursor, {}, {}, [&](std::uint64_t /*row_count*/) {
       return emit_scanned_row(index, cursor);
     });
   }
   const Value sort_bound = get_sort_bound(expand.sort_key);
   // A list that is read from its better end has then yielded all rows that the sink needs.
   const bool pauses_at_first_bound = expand.sort_key && sort_bound.is_null();
-  return reader_.expand_edges(expand, snapshot, cursor, sort_bound, [&](std::uint64_t row_count) {
+  const auto visit_row = [&](std::uint64_t row_count) {
     const bool continues = emit_row(index, row_count);
     if (expand.is_in_loop) scheduler_.get_queue(index).load_active_row(frame_);
     return continues && (!pauses_at_first_bound || get_sort_bound(expand.sort_key).is_null());
-  });
+  };
+  return reader_.expand_edges(expand, snapshot, cursor, sort_bound,
+                              find_batch_target(expand, index), visit_row);
 }
 
 bool Pipeline::run_unwind(const UnwindOperator& unwind, std::uint32_t index,
@@ -163,6 +197,7 @@ bool Pipeline::run_unwind(const UnwindOperator& unwind, std::uint32_t index,
 void Pipeline::defer_rows() {
   GRAPH_CHECK(context_.partitions != nullptr && !scheduler_.has_suspended_rows(),
               "only a storage server defers rows, and it suspends none");
+  batches_->defer_rows();
   for (OperatorQueue* queue : scheduler_.take_pending_queues()) {
     while (queue->has_rows()) {
       queue->load_next_row(frame_);

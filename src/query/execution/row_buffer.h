@@ -53,6 +53,20 @@ class RowBuffer {
     memory_.release_bytes(byte_count);
     rows_.remove_last_row();
   }
+  // Moves the last row's first values into `slots`, removes the row, and returns its last value,
+  // which follows them.
+  [[gnu::flatten]] Value take_last_row(std::span<const Slot> slots, Frame& frame) {
+    Value* value = rows_.get_row(get_row_count() - 1).data();
+    std::size_t byte_count = 1 + count_removed_bytes(value[slots.size()]);
+    for (const Slot slot : slots) {
+      byte_count += count_removed_bytes(*value);
+      frame[slot] = std::move(*value++);
+    }
+    Value last_value = std::move(*value);
+    memory_.release_bytes(byte_count);
+    rows_.remove_last_row();
+    return last_value;
+  }
   void replace_row(std::size_t index, const Frame& frame, std::span<const Slot> slots) {
     Value* value = rows_.get_row(index).data();
     std::size_t removed_bytes = 0;

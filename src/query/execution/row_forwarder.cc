@@ -9,6 +9,9 @@ constexpr std::uint32_t kDeduplicationSample = 512;
 constexpr std::uint32_t kMinDuplicateRatio = 16;
 // The coordinator drops the duplicates among the first rows of a reply at no higher cost.
 constexpr std::uint32_t kMinDeduplicatedRows = 32;
+// That also holds up to kMaxUntestedRows, unless every fourth of the next few rows is a duplicate.
+constexpr std::uint32_t kFirstSampleSize = 16;
+constexpr std::uint32_t kMaxUntestedRows = 256;
 
 }  // namespace
 
@@ -47,9 +50,15 @@ inline RowForwarder::DeduplicationCounts& RowForwarder::find_or_add_counts(
 
 bool RowForwarder::is_duplicate(std::uint32_t operator_index, std::string_view forwarded_row) {
   DeduplicationCounts& counts = find_or_add_counts(operator_index);
-  if (!forwarded_row.empty() &&
-      ++counts.forwarded_count <= context_.settings.scale_threshold(kMinDeduplicatedRows))
-    return false;
+  if (!forwarded_row.empty()) {
+    const QuerySettings& settings = context_.settings;
+    const bool has_few_duplicates =
+        counts.tested_count >= kFirstSampleSize && counts.duplicate_count < counts.tested_count / 4;
+    if (++counts.forwarded_count <=
+        settings.scale_threshold(has_few_duplicates ? kMaxUntestedRows : kMinDeduplicatedRows)) {
+      return false;
+    }
+  }
   if (counts.tested_count >= context_.settings.scale_threshold(kDeduplicationSample) &&
       counts.duplicate_count < counts.tested_count / kMinDuplicateRatio) {
     return false;

@@ -38,6 +38,10 @@ class RowScheduler {
     queue.append_row(frame_, partition, cursor);
   }
   bool has_queued_rows() const { return !pending_queues_.empty(); }
+  bool has_queued_rows(std::uint32_t operator_index) const {
+    const OperatorQueue* const queue = queues_by_operator_[operator_index];
+    return queue != nullptr && queue->has_rows();
+  }
   // Returns nullptr if no operator from `first_index` has a row.
   OperatorQueue* select_next_queue(std::uint32_t first_index);
   // Call before running the queue's next row. Returns false if that row stalls instead.

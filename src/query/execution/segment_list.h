@@ -76,7 +76,7 @@ class SegmentedRows {
   }
   void remove_last_row() {
     std::vector<Element>& elements = segments_.get_segment(--row_count_);
-    for (std::size_t column = 0; column < width_; ++column) elements.pop_back();
+    elements.erase(elements.end() - static_cast<std::ptrdiff_t>(width_), elements.end());
   }
   // The elements of the rows from `first_index`, a multiple of kSegmentEntryCount, to the end of
   // their segment.

@@ -12,6 +12,7 @@
 
 namespace epochgraph {
 
+class ColumnBatch;
 class PartialAggregate;
 
 // A counter for each argument index of a subplan.
@@ -91,6 +92,9 @@ class Sink {
   // A hint that about `row_count` rows or records follow; at most a few thousand.
   virtual void reserve_rows(std::size_t /*row_count*/) {}
   virtual void add_row(const Frame& frame) = 0;
+  // As add_row for each row of `batch`, using `frame` as scratch space. Returns false, and adds no
+  // row, if it would be no faster.
+  virtual bool try_add_rows(const ColumnBatch& /*batch*/, Frame& /*frame*/) { return false; }
   // Adds the row once per edge of ExecutionContext::edge_batch. Only for a stage with
   // ExpandOperator::counts_edges.
   virtual void count_rows(const Frame& /*frame*/, std::uint64_t /*row_count*/) {}

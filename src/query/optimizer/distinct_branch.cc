@@ -58,10 +58,11 @@ void plan_distinct_branch(QueryPlan& plan, Stage& stage, const PlannerRuleSet& d
                                                                 : make_slot_reference(original)});
   }
 
-  // Behind an expansion no row leaves its server, so only the expansion's live slots matter.
-  const auto append_operator = [&](Operator entry) {
+  // `original_index` is that of the operator with the same live slots. The rows of the counting
+  // branch, and those that have reached the sink, never leave the frame.
+  const auto append_operator = [&](Operator entry, std::size_t original_index) {
     merged.operators.push_back(std::move(entry));
-    merged.row_slots.insert(merged.row_slots.end() - 1, stage.row_slots[*expand_index]);
+    merged.row_slots.insert(merged.row_slots.end() - 1, stage.row_slots[original_index]);
   };
   const auto other_index = static_cast<std::uint32_t>(stage.operators.size() + 3);
   const auto sink_index =
@@ -71,11 +72,11 @@ void plan_distinct_branch(QueryPlan& plan, Stage& stage, const PlannerRuleSet& d
                           {JumpOperator{other_index, make_literal(Value::make_bool(true)), true}});
   merged.row_slots.insert(merged.row_slots.begin() + offset,
                           std::vector(merged.row_slots[*expand_index]));
-  append_operator({std::move(distinct_arguments)});
-  append_operator({JumpOperator{sink_index}});
-  for (const Operator& entry : std::span(stage.operators).subspan(*expand_index))
-    append_operator(entry);
-  append_operator({std::move(other_arguments)});
+  append_operator({std::move(distinct_arguments)}, *expand_index);
+  append_operator({JumpOperator{sink_index}}, *expand_index);
+  for (std::size_t index = *expand_index; index < stage.operators.size(); ++index)
+    append_operator(stage.operators[index], index);
+  append_operator({std::move(other_arguments)}, stage.get_sink_index());
   merged.global_slots.resize(*expand_index);
   merged.global_slots.resize(merged.row_slots.size(), stage.global_slots[*expand_index]);
   stage = std::move(merged);

@@ -21,6 +21,8 @@ constexpr WorkBudget kPageCheckInterval = 4096;
 constexpr std::size_t kLoadedBytesPerStep = 16 << 10;
 // A sink takes about this many times the memory of its encoding.
 constexpr std::size_t kSinkExpansion = 4;
+// A sub-request that may select the best of all groups keeps this many pages of them.
+constexpr std::size_t kLocalGroupPageCount = 16;
 
 static_assert(std::cmp_greater(QuerySettings().max_reply_bytes, kMaxElementBytes));
 
@@ -101,6 +103,7 @@ class FragmentExecution::Implementation final : public PipelineHost {
     next_stage_ = nullptr;
     sink_ = nullptr;
     frame_.clear();
+    if (std::exchange(context_.has_large_containers, false)) context_.garbage.clear();
     context_.end_execution();
     plan_.reset();
   }
@@ -113,7 +116,7 @@ class FragmentExecution::Implementation final : public PipelineHost {
   std::string_view get_reply() const { return reply_; }
 
  private:
-  enum class Phase : std::uint8_t { kLoading, kRunning, kSelectingGroups, kEncoding };
+  enum class Phase : std::uint8_t { kLoading, kRunning, kSelectingGroups, kEncoding, kFreeing };
 
   template <typename Step>
   void run_guarded(Step step) {
@@ -274,9 +277,7 @@ class FragmentExecution::Implementation final : public PipelineHost {
     }
     if (phase_ == Phase::kRunning) {
       if (selects_groups_ ? group_selector_->run_rows(pipeline_, reply_) : pipeline_.run()) {
-        // If no row has left this server, the groups are complete.
-        const bool has_complete_groups =
-            next_stage_ != nullptr && !selects_groups_ && reply_.size() == 1;
+        const bool has_complete_groups = has_all_groups();
         finish_rows();
         if (has_complete_groups) start_next_stage();
       } else if (is_page_full()) {
@@ -291,7 +292,19 @@ class FragmentExecution::Implementation final : public PipelineHost {
         phase_ = Phase::kEncoding;
       }
     }
-    if (phase_ == Phase::kEncoding && encode_results()) finish_reply();
+    if (phase_ == Phase::kEncoding && encode_results()) {
+      phase_ = Phase::kFreeing;
+      if (next_stage_ != nullptr && group_table_.get_byte_count() / kSinkExpansion > page_bytes_) {
+        context_.has_large_containers = true;
+        group_table_.clear();
+      }
+    }
+    if (phase_ == Phase::kFreeing && context_.free_garbage()) finish_reply();
+  }
+
+  // True if the next stage may run here, and no row has left this server so far.
+  bool has_all_groups() const {
+    return next_stage_ != nullptr && !selects_groups_ && reply_.size() == 1;
   }
 
   bool encode_results() {
@@ -315,7 +328,11 @@ class FragmentExecution::Implementation final : public PipelineHost {
   bool is_page_full() const {
     const std::size_t sink_bytes = (sink_ != nullptr ? sink_->get_byte_count() : 0) +
                                    (selects_groups_ ? group_selector_->get_byte_count() : 0);
-    return get_reply_bytes() + sink_bytes / kSinkExpansion > page_bytes_;
+    if (get_reply_bytes() + sink_bytes / kSinkExpansion <= page_bytes_) return false;
+    const QuerySettings& settings = context_.settings;
+    return !has_all_groups() || sink_bytes / kSinkExpansion > page_bytes_ * kLocalGroupPageCount ||
+           std::cmp_greater(sink_bytes,
+                            std::min(settings.max_memory_bytes, settings.max_reply_bytes) / 4);
   }
 
   void check_reply_size() const {
@@ -337,7 +354,7 @@ class FragmentExecution::Implementation final : public PipelineHost {
   }
 
   void finish_reply() {
-    GRAPH_CHECK(phase_ == Phase::kEncoding && !is_done_,
+    GRAPH_CHECK(phase_ == Phase::kFreeing && !is_done_,
                 "a reply of {} bytes ends in the wrong phase", reply_.size());
     check_reply_size();
     if (const std::string& definitions = context_.shared_values.reply_definitions;

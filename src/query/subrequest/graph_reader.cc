@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "graph/adjacency/edge_rows.h"
 #include "query/execution/graph_values.h"
 #include "query/subrequest/scan_prefilter.h"
 #include "query/subrequest/stage_folder.h"
@@ -234,10 +235,42 @@ void GraphReader::load_edge_fields(const ExpandOperator& expand, const Adjacency
   }
 }
 
+// Takes the blocks of one call of a scan. It pauses the scan by withholding its budget.
+class GraphReader::BatchAppender final : public graph_internal::BlockVisitor {
+ public:
+  BatchAppender(GraphReader& reader, const ExpandOperator& expand, const AdjacencyAccess& list,
+                const BatchTarget& target)
+      : reader_(reader), expand_(expand), list_(list), target_(target) {
+    min_row_count = target.min_block_rows;
+  }
+
+  bool try_add_rows(graph_internal::EdgeRows& rows, WorkBudget& budget) override {
+    ColumnBatch& batch = *target_.batch;
+    if (has_failed_ || batch.get_row_count() >= ColumnBatch::kFullRowCount ||
+        (target_.first_needed_edge != kNeedsAllEdges &&
+         rows.get_row_count() > reader_.context_.edge_count - target_.first_needed_edge)) {
+      return false;
+    }
+    has_failed_ = !reader_.try_append_edges(expand_, list_, rows, batch);
+    if (batch.get_row_count() >= target_.pause_row_count || reader_.context_.budget <= 0)
+      withheld_budget_ += std::exchange(budget, 0);
+    return !has_failed_;
+  }
+  WorkBudget get_withheld_budget() const { return withheld_budget_; }
+
+ private:
+  GraphReader& reader_;
+  const ExpandOperator& expand_;
+  const AdjacencyAccess& list_;
+  const BatchTarget& target_;
+  bool has_failed_ = false;
+  WorkBudget withheld_budget_ = 0;
+};
+
 // Returns true if the list is exhausted.
 bool GraphReader::scan_list(const ExpandOperator& expand, const AdjacencyAccess& list,
                             EdgeScan& scan, const Snapshot& snapshot, ScanCursor& cursor,
-                            RowVisitor visitor) {
+                            const BatchTarget& target, RowVisitor visitor) {
   const bool may_reject = may_reject_edges();
   scan.batch = nullptr;
   int row_count = 0;
@@ -245,7 +278,7 @@ bool GraphReader::scan_list(const ExpandOperator& expand, const AdjacencyAccess&
   const WorkBudget initial_budget = std::max<WorkBudget>(context_.budget, 1);
   WorkBudget budget = initial_budget;
   std::size_t prefetched_count = 0;
-  snapshot.scan_edges(scan, cursor, budget, [&](const EdgeView& edge) {
+  const auto visit_edge = [&](const EdgeView& edge) {
     if (expand.target == replicated_node_slot_ && prefetched_count == 0)
       prefetched_count = snapshot.prefetch_replicated_property(edge, replicated_property_);
     if (prefetched_count > 0) --prefetched_count;
@@ -258,15 +291,18 @@ bool GraphReader::scan_list(const ExpandOperator& expand, const AdjacencyAccess&
         !visitor(kPlainRow) ||
         (expand.sort_key && ++row_count == context_.settings.scale_threshold(kRowsPerSortBound));
     return !is_suspended;
-  });
-  context_.deduct_recorded_work(initial_budget - budget);
+  };
+  BatchAppender appender(*this, expand, list, target);
+  snapshot.scan_edges(scan, cursor, budget, visit_edge,
+                      target.batch != nullptr ? &appender : nullptr);
+  context_.deduct_recorded_work(initial_budget - budget - appender.get_withheld_budget());
   context_.charge_work(kSeekCost);
   return !is_suspended && cursor.is_done();
 }
 
 bool GraphReader::expand_edges(const ExpandOperator& expand, const Snapshot& snapshot,
                                OperatorCursor& cursor, const Value& sort_bound,
-                               RowVisitor visitor) {
+                               const BatchTarget& target, RowVisitor visitor) {
   GRAPH_CHECK(!is_expanding_, "an expansion of slot {} interrupts another", expand.source);
   is_expanding_ = true;
   const absl::Cleanup end_expansion = [&] { is_expanding_ = false; };
@@ -287,7 +323,11 @@ bool GraphReader::expand_edges(const ExpandOperator& expand, const Snapshot& sna
     const AdjacencyAccess& list = expand.lists[cursor.index];
     if (list.source_label != scan.node.label) continue;
     if (scan.neighbor && scan.neighbor->label != list.key.neighbor_label) continue;
-    if (std::exchange(has_scanned_list, true) && context_.budget <= 0) return false;
+    if (std::exchange(has_scanned_list, true) &&
+        (context_.budget <= 0 ||
+         (target.batch != nullptr && target.batch->get_row_count() >= target.pause_row_count))) {
+      return false;
+    }
     scan.list = list.key;
     if (!prepare_filters(expand, list)) continue;
     scan.edge_id = edge_id_range_;
@@ -301,8 +341,9 @@ bool GraphReader::expand_edges(const ExpandOperator& expand, const Snapshot& sna
     scan.is_descending = expand.sort_key && expand.sort_key->is_descending;
     scan.folder = &expand == folded_expansion_ && !list.counts_neighbors ? folder_.get() : nullptr;
     if (scan.folder != nullptr) folder_->start(expand, list);
-    if (expand.counts_edges ? !count_list(expand, list, scan, snapshot, cursor.scan, visitor)
-                            : !scan_list(expand, list, scan, snapshot, cursor.scan, visitor)) {
+    if (expand.counts_edges
+            ? !count_list(expand, list, scan, snapshot, cursor.scan, visitor)
+            : !scan_list(expand, list, scan, snapshot, cursor.scan, target, visitor)) {
       return false;
     }
   }

@@ -6,11 +6,16 @@
 #include <vector>
 
 #include "graph/snapshot.h"
+#include "query/execution/column_batch.h"
 #include "query/execution/evaluator.h"
 #include "query/subrequest/value_ranges.h"
 #include "query/subrequest/wire_format.h"
 
 namespace epochgraph {
+
+namespace graph_internal {
+struct EdgeRows;
+}
 
 struct EdgeExclusion;
 class Sink;
@@ -26,6 +31,16 @@ class GraphReader {
   // Called for the row in the frame. `row_count` is kPlainRow, except with
   // ExpandOperator::counts_edges. Returns false to suspend the scan.
   using RowVisitor = absl::FunctionRef<bool(std::uint64_t row_count)>;
+  static constexpr std::uint64_t kNeedsAllEdges = UINT64_MAX;
+  // Where an expansion may append the rows of a whole block, instead of visiting them.
+  struct BatchTarget {
+    ColumnBatch* batch = nullptr;    // Null if it must visit all rows.
+    std::size_t min_block_rows = 0;  // It visits the rows of a block that has fewer.
+    // If the sink may stop early, a block is appended only if at least as many edges have been read
+    // since ExecutionContext::edge_count had this value. So at most half of all reads are wasted.
+    std::uint64_t first_needed_edge = kNeedsAllEdges;
+    std::size_t pause_row_count = 0;  // It pauses once `batch` has this many rows.
+  };
 
   // The arguments outlive this object.
   GraphReader(ExecutionContext& context, Frame& frame, Evaluator& evaluator);
@@ -54,13 +69,19 @@ class GraphReader {
   // These return true once the input row is exhausted, and otherwise leave `cursor` to resume from.
   // `sort_bound` is Sink::find_sort_bound, or null.
   bool expand_edges(const ExpandOperator& expand, const Snapshot& snapshot, OperatorCursor& cursor,
-                    const Value& sort_bound, RowVisitor visitor);
+                    const Value& sort_bound, const BatchTarget& target, RowVisitor visitor);
   bool scan_nodes(const ScanNodesOperator& scan, const Snapshot& snapshot, OperatorCursor& cursor,
                   const Value& sort_bound, RowVisitor visitor);
 
   // `snapshot` satisfies access.location. Returns false if the node does not exist.
   bool load_node(const LoadNodeOperator& load, const LoadNodeOperator::LabelAccess& access,
                  const Snapshot* snapshot);
+  // As load_node for each of `keys`, if access.location is not kOwner. It fills one of `columns`
+  // per load. Returns false if a value does not fit a ColumnBatch.
+  bool try_load_copied_columns(const LoadNodeOperator::LabelAccess& access,
+                               const Snapshot& snapshot, std::span<const NodeKey> keys,
+                               std::span<ColumnBatch::Column> columns);
+  bool is_scanning_nodes() const { return visited_node_ != nullptr; }
   // True while a scan is visiting the node `key`, which load_node then reads without a lookup.
   bool is_visiting(const NodeKey& key) const {
     return visited_node_ != nullptr && visited_node_->get_key() == key;
@@ -89,6 +110,7 @@ class GraphReader {
     BinaryOperator comparison;
     const Value* bound;
   };
+  class BatchAppender;
   class StageFolder;
   struct SuspendedCount;
 
@@ -99,7 +121,15 @@ class GraphReader {
   void apply_sort_bound(const PushedSortKey& key, const AdjacencyAccess& list, const Value& bound,
                         ValueRange& id_range);
   bool scan_list(const ExpandOperator& expand, const AdjacencyAccess& list, EdgeScan& scan,
-                 const Snapshot& snapshot, ScanCursor& cursor, RowVisitor visitor);
+                 const Snapshot& snapshot, ScanCursor& cursor, const BatchTarget& target,
+                 RowVisitor visitor);
+  // These are in graph_reader_columns.cc. They return false if a value does not fit a ColumnBatch;
+  // the first then leaves `batch` unchanged.
+  bool try_append_edges(const ExpandOperator& expand, const AdjacencyAccess& list,
+                        graph_internal::EdgeRows& rows, ColumnBatch& batch);
+  bool try_append_field(const ExpandOperator& expand, const FieldAccess& field,
+                        const graph_internal::EdgeRows& rows, std::vector<Value>& values);
+  void remove_rejected_edges(graph_internal::EdgeRows& rows) const;
   // These are in graph_reader_batches.cc, for ExpandOperator::counts_edges.
   bool count_list(const ExpandOperator& expand, const AdjacencyAccess& list, EdgeScan& scan,
                   const Snapshot& snapshot, ScanCursor& cursor, RowVisitor visitor);

@@ -39,7 +39,7 @@ bool GraphReader::scan_distinct_list(const ExpandOperator& expand, const Adjacen
                                      EdgeScan& scan, const Snapshot& snapshot, ScanCursor& cursor,
                                      RowVisitor visitor) {
   const PlanExpression* predicate = find_edge_condition(expand);
-  return scan_list(expand, list, scan, snapshot, cursor, [&](std::uint64_t row_count) {
+  return scan_list(expand, list, scan, snapshot, cursor, {}, [&](std::uint64_t row_count) {
     return predicate == nullptr || convert_to_truth(evaluator_.evaluate_root(*predicate)) == true
                ? visitor(row_count)
                : context_.charge_work(kRowCost);

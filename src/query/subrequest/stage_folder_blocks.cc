@@ -44,7 +44,7 @@ bool GraphReader::StageFolder::try_run_vector_steps(const EdgeRows& rows) {
       continue;
     }
     // The row's evaluation may fail here, even if a later filter rejects it.
-    const bool may_fail = (result.types & ValueVector::kUnsupported) == ValueVector::kUnsupported;
+    const bool may_fail = result.has_unsupported_lane();
     for (std::size_t lane = 0; may_fail && lane < result.size; ++lane) {
       if (vectors_.active_lanes[lane] != 0 && result.lane_types[lane] == ValueVector::kUnsupported)
         return false;
@@ -115,17 +115,8 @@ bool GraphReader::StageFolder::try_add_rows(const EdgeRows& rows, EdgeAggregate&
   if (failed_block_count_ == kMaxFailedBlockCount) return false;
   const WorkBudget initial_budget = context_.budget;
   context_.charge_work(kBlockCost);
-  bool is_added = false;
-  // The pipeline raises an error again, unless it is that of a branch that the row does not take.
-  try {
-    is_added = try_fold_rows(rows, static_cast<GroupedAggregate&>(aggregate));
-  } catch (const ErrorException&) {
-    is_added = false;
-  } catch (const LongEvaluation&) {
-    is_added = false;
-  } catch (const VectorLimitExceeded&) {
-    is_added = false;
-  }
+  const bool is_added = try_vector_evaluation(
+      [&] { return try_fold_rows(rows, static_cast<GroupedAggregate&>(aggregate)); });
   // The caller of the scan deducts the scan's work from the context.
   budget -= initial_budget - std::exchange(context_.budget, initial_budget);
   failed_block_count_ = is_added ? 0 : failed_block_count_ + 1;

@@ -34,6 +34,11 @@ struct ValueVector {
 
   // The types other than kNull and kUnsupported.
   unsigned get_value_types() const { return types & ~unsigned{kUnsupported}; }
+  bool has_unsupported_lane() const { return (types & kUnsupported) == kUnsupported; }
+  // Requires that the lane is neither kUnsupported nor kOpaque.
+  Value get_value(std::size_t lane) const {
+    return Value::from_scalar({Lane::get_scalar_type(lane_types[lane]), bits[lane], {}});
+  }
   // Sets `types` from the lanes.
   void collect_types();
 

@@ -54,7 +54,11 @@ void VectorEvaluator::begin_rows(const graph_internal::EdgeRows& rows,
                                  const FieldReader& read_field) {
   rows_ = &rows;
   read_field_ = &read_field;
-  lane_count_ = rows.get_row_count();
+  begin_lanes(rows.get_row_count());
+}
+
+void VectorEvaluator::begin_lanes(std::size_t lane_count) {
+  lane_count_ = lane_count;
   vector_count_ = 0;
   slots_.clear();
   active_lanes.fill(1);
@@ -106,10 +110,25 @@ const ValueVector& VectorEvaluator::read_column(const FieldAccess& field) {
   return vector;
 }
 
+const ValueVector& VectorEvaluator::convert_values(const Value* values) {
+  ValueVector& vector = allocate_vector();
+  for (std::size_t index = 0, size = lane_count_; index < size; ++index) {
+    const Lane lane = Lane::from_value(values[index]);
+    vector.lane_types[index] = lane.type;
+    vector.bits[index] = lane.type == kOpaque ? static_cast<std::int64_t>(index) : lane.bits;
+  }
+  vector.collect_types();
+  vector.has_local_bits = (vector.types & kOpaque) != 0;
+  return vector;
+}
+
 const ValueVector& VectorEvaluator::read_slot(Slot slot) {
   auto* const entry = std::ranges::find(slots_, slot, &SlotVector::slot);
   if (entry == slots_.end()) return repeat_value(frame_[slot]);
-  if (entry->vector == nullptr) entry->vector = &read_column(*entry->field);
+  if (entry->vector == nullptr) {
+    entry->vector =
+        entry->values != nullptr ? &convert_values(entry->values) : &read_column(*entry->field);
+  }
   return *entry->vector;
 }
 
@@ -250,12 +269,15 @@ void VectorEvaluator::collect_inputs(const PlanExpression& expression, Inputs& i
 }
 
 bool VectorEvaluator::load_lane(const Inputs& inputs, std::size_t lane) {
-  for (const auto& [slot, field, vector] : inputs) {
+  for (const auto& [slot, field, vector, values] : inputs) {
+    if (values != nullptr) {
+      frame_[slot] = values[lane];
+      continue;
+    }
     const std::uint8_t type = vector->lane_types[lane];
     if (type == kUnsupported || (type == kOpaque && field == nullptr)) return false;
-    frame_[slot] = type == kOpaque
-                       ? (*read_field_)(EdgeView(rows_->get_row(lane)), *field)
-                       : Value::from_scalar({Lane::get_scalar_type(type), vector->bits[lane], {}});
+    frame_[slot] = type == kOpaque ? (*read_field_)(EdgeView(rows_->get_row(lane)), *field)
+                                   : vector->get_value(lane);
   }
   return true;
 }

@@ -21,6 +21,22 @@ class EdgeView;
 // Thrown for an expression with too many operators.
 struct VectorLimitExceeded {};
 
+// Returns the result of `evaluate`, or false if that throws as a VectorEvaluator may. The
+// evaluation of single rows raises such an error again, unless it is that of a branch that the row
+// does not take.
+template <typename Function>
+bool try_vector_evaluation(Function evaluate) {
+  try {
+    return evaluate();
+  } catch (const ErrorException&) {
+    return false;
+  } catch (const LongEvaluation&) {
+    return false;
+  } catch (const VectorLimitExceeded&) {
+    return false;
+  }
+}
+
 class VectorEvaluator {
  public:
   using FieldReader = absl::FunctionRef<Value(const EdgeView&, const FieldAccess&)>;
@@ -33,6 +49,12 @@ class VectorEvaluator {
   void forget_results();
   // Invalidates all vectors. The arguments outlive the calls for these rows.
   void begin_rows(const graph_internal::EdgeRows& rows, const FieldReader& read_field);
+  // As begin_rows, for rows whose slots are bound by bind_values.
+  void begin_lanes(std::size_t lane_count);
+  // `values` has one element per lane.
+  void bind_values(Slot slot, const Value* values) {
+    slots_.push_back({slot, nullptr, nullptr, values});
+  }
   // Makes `slot` depend on the edge.
   void bind_field(Slot slot, const FieldAccess& field) { slots_.push_back({slot, &field}); }
   void bind_vector(Slot slot, const ValueVector& vector) {
@@ -50,12 +72,14 @@ class VectorEvaluator {
     Slot slot = kNoSlot;
     const FieldAccess* field = nullptr;
     const ValueVector* vector = nullptr;  // Null until the field is read.
+    const Value* values = nullptr;        // Replaces `field`.
   };
   using Inputs = absl::InlinedVector<SlotVector, 4>;
 
   ValueVector& allocate_vector();
   const ValueVector& repeat_value(const Value& value);
   const ValueVector& read_column(const FieldAccess& field);
+  const ValueVector& convert_values(const Value* values);
   // These return null if the operands' types have no loop.
   const ValueVector* try_operator(const PlanExpression& expression);
   const ValueVector* try_binary(BinaryOperator binary_operator, const PlanExpression& left,
