@@ -287,10 +287,15 @@ inline void EdgeScanner::filter_rows(const EdgeBlock& block, RowSelection& selec
     if (selection.count > 0) block.filter_rows(filter, selection);
   }
   if (block.has_insert_epochs()) block.filter_rows(make_insert_filter(state_.epoch), selection);
-  if (has_tombstones_) {
-    // In a loop of its own, the reads of the tombstone filter overlap.
-    selection.keep_rows([&](std::size_t index) { return !is_row_dead(block, index); });
-  }
+  if (!has_tombstones_ || selection.count == 0) return;
+  RowSelection dead_rows = store_.tombstones.select_possibly_dead_rows(block, selection);
+  dead_rows.keep_rows([&](std::size_t index) { return is_row_dead(block, index); });
+  if (dead_rows.count == 0) return;
+  selection.keep_rows([&, dead_count = std::size_t{0}](std::size_t index) mutable {
+    const bool is_dead = dead_count < dead_rows.count && dead_rows.indexes[dead_count] == index;
+    dead_count += is_dead ? 1 : 0;
+    return !is_dead;
+  });
 }
 
 bool EdgeScanner::scan_descending(EdgeTree tree, EdgeKey& position, WorkBudget& budget,

@@ -120,9 +120,6 @@ void EdgeWriter::write_row(AdjacencyList& list, RowLookup& lookup, std::span<Cel
     row[kInsertEpochColumn] = get_row_cell(lookup.row, kInsertEpochColumn);
     if (!is_new_id) undo = append_undo(undo, lookup.list_id, key, lookup.row, lookup.death);
   }
-  store_.sliding_windows.record_write(store_, lookup.node, lookup.list_id,
-                                      lookup.death == kNever ? RowSpan(lookup.row) : RowSpan(),
-                                      row);
   store_.partials.record_write(store_, store_.log, lookup.list_id, lookup.row, lookup.death, row);
   store_.tombstones.record_write(lookup.list_id, key, store_.log.get_end());
   if (!store_.tombstones.ranges.is_empty())
@@ -261,7 +258,6 @@ inline void EdgeWriter::release_text(const RowLayout& layout, std::size_t column
 void EdgeWriter::record_removals(const NodeRecord& node, const AdjacencyList& list,
                                  const EdgeBlock& block, std::span<const std::uint8_t> indexes) {
   const ListId list_id(node, list.get_key());
-  store_.sliding_windows.record_removals(store_, node, list_id, block, indexes);
   store_.partials.record_removals(store_, list_id, block, indexes);
 }
 

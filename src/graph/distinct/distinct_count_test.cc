@@ -316,6 +316,12 @@ TEST_F(DistinctCountTest, EqualsScanWithWideIds) { check_changing_hub(EdgeIds::k
 TEST_F(DistinctCountTest, EqualsScanWithSmallIds) { check_changing_hub(EdgeIds::kSmall); }
 TEST_F(DistinctCountTest, EqualsScanWithoutIds) { check_changing_hub(EdgeIds::kNone); }
 
+// In this history, a segment of the DeadRowFinder joins its successor, which is then searched.
+TEST_F(DistinctCountTest, FindsDeletedNeighborsInJoinedSegments) {
+  random_.seed(205);
+  check_changing_hub(EdgeIds::kSmall);
+}
+
 TEST_F(DistinctCountTest, WorkFollowsTheChangesAndNotTheWindow) {
   create_hub(30'000);
   for (const Feature& feature : {Feature{.max_age_ms = 140'000, .min_age_ms = 10'000},

@@ -63,8 +63,13 @@ void KeyCollector::add_rows(const EdgeBlock& block, const RowSelection& selectio
     for (const auto value : std::span(values.data(), block.read_values(column, selection, values)))
       *end++ = make_value_key(column, value, budget);
   } else {
-    for (const std::uint8_t index : selection.get_indexes())
-      *end++ = {block.get_neighbor_low(index), block.get_neighbor_high(index)};
+    std::array<std::int64_t, kMaxBlockRowCount> lows;
+    std::array<std::int64_t, kMaxBlockRowCount> highs;
+    std::array<bool, kMaxBlockRowCount> null_flags;
+    block.read_cells(kNeighborLowColumn, selection, lows.data(), null_flags.data());
+    block.read_cells(kNeighborHighColumn, selection, highs.data(), null_flags.data());
+    for (std::size_t index = 0; index < selection.count; ++index)
+      *end++ = {static_cast<std::uint64_t>(lows[index]), static_cast<std::uint32_t>(highs[index])};
   }
   keys_.insert(keys_.end(), keys.data(), end);
 }

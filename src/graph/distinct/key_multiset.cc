@@ -18,6 +18,11 @@ std::uint64_t hash_key(const DistinctKey& key) {
 
 std::size_t get_shard_index(std::uint64_t hash) { return hash >> (64 - kShardBits); }
 
+// Left by the thread's last DistinctCounter. New ones would be copied as they grow, and fault in
+// their pages.
+thread_local DistinctKeys spare_keys;
+thread_local std::vector<std::uint16_t> spare_slots;
+
 }  // namespace
 
 inline std::size_t KeyMultiset::Shard::find_slot(const DistinctKey& key, std::uint64_t hash) const {
@@ -91,6 +96,17 @@ void KeyMultiset::change_counts(std::span<const DistinctKey> keys, std::int64_t 
   }
 }
 
+DistinctCounter::DistinctCounter()
+    : pending_(std::move(spare_keys)), slots_(std::move(spare_slots)) {
+  pending_.clear();
+  slots_.clear();
+}
+
+DistinctCounter::~DistinctCounter() {
+  if (pending_.capacity() > spare_keys.capacity()) spare_keys = std::move(pending_);
+  if (slots_.capacity() > spare_slots.capacity()) spare_slots = std::move(slots_);
+}
+
 void DistinctCounter::commit_keys(WorkBudget& budget) {
   if (multiset_.get_distinct_count() == 0 && pending_.size() <= kMaxPendingCount) return;
   charge_work(budget, KeyMultiset::kUpdateCost * std::ssize(pending_));
@@ -108,20 +124,22 @@ void DistinctCounter::remove_key(const DistinctKey& key) {
 std::optional<std::uint64_t> DistinctCounter::count_distinct(WorkBudget& budget) {
   if (pending_.empty()) return multiset_.get_distinct_count();
   // A low load makes the probe's branch predictable.
-  slots_.resize(std::bit_ceil(8 * pending_.size()));
+  slots_.resize(std::bit_ceil(6 * pending_.size()));
   const std::size_t step_count =
       kHashedKeysPerWorkUnit * std::clamp<WorkBudget>(budget, 1, kMaxPendingCount);
   const std::size_t end = std::min(pending_.size(), hashed_count_ + step_count);
   charge_work(budget, 1 + static_cast<WorkBudget>(end - hashed_count_) / kHashedKeysPerWorkUnit);
   const std::size_t mask = slots_.size() - 1;
+  const DistinctKey* const keys = pending_.data();
+  std::uint16_t* const slots = slots_.data();
   for (std::size_t index = std::exchange(hashed_count_, end); index < end; ++index) {
-    std::size_t slot = hash_key(pending_[index]) & mask;
-    for (; slots_[slot] != 0; slot = (slot + 1) & mask) {
-      if (pending_[slots_[slot] - 1] != pending_[index]) continue;
+    std::size_t slot = hash_key(keys[index]) & mask;
+    for (; slots[slot] != 0; slot = (slot + 1) & mask) {
+      if (keys[slots[slot] - 1] != keys[index]) continue;
       ++repeat_count_;
       break;
     }
-    slots_[slot] = static_cast<std::uint16_t>(index + 1);
+    slots[slot] = static_cast<std::uint16_t>(index + 1);
   }
   return end == pending_.size() ? std::optional(end - repeat_count_) : std::nullopt;
 }

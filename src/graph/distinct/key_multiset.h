@@ -50,6 +50,11 @@ class KeyMultiset {
 // KeyMultiset.
 class DistinctCounter {
  public:
+  DistinctCounter();
+  DistinctCounter(DistinctCounter&&) = default;
+  DistinctCounter& operator=(DistinctCounter&&) = default;
+  ~DistinctCounter();
+
   // The caller appends keys, and then calls commit_keys.
   DistinctKeys& get_pending_keys() { return pending_; }
   void commit_keys(WorkBudget& budget);

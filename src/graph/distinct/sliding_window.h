@@ -1,33 +1,32 @@
 // The multiset of the keys of those rows of one list that pass a filter and are in a time window,
-// at one epoch. A read moves it to its own epoch and window, so its cost follows the number of
-// changed rows and not the length of the window. See journal/design/sliding-distinct-counts.md.
-// Threads: readers share the partition's latch, and exclude each other with `mutex_`. The functions
-// for the writer need that latch exclusively.
+// at one epoch. A read moves it to its own epoch and window, with the list's RowChangeLog, so its
+// cost follows the number of changed rows and not the length of the window. See
+// journal/design/sliding-distinct-counts.md. Threads: readers share the partition's latch, and
+// exclude each other with `mutex_`.
 #pragma once
 
 #include <atomic>
-#include <deque>
 #include <mutex>
 
 #include "graph/distinct/key_multiset.h"
 #include "graph/distinct/window_shape.h"
-#include "graph/partials/row_change_log.h"
 
 namespace epochgraph::graph_internal {
+
+class ListPartials;
 
 class SlidingWindow {
  public:
   enum class Outcome : std::uint8_t { kCounted, kSuspended, kFailed };
   struct Request {
     const DistinctRead& read;
-    const std::deque<Tombstone>& tombstones;     // All from `first_epoch` and the horizon on.
     std::span<const DistinctKey> excluded_keys;  // Of rows that match the read, but do not count.
     std::size_t max_byte_count;
     // How often this count has moved the window. Other reads may move it back between two steps.
     int& move_count;
   };
 
-  // It receives the changes of all epochs after `first_epoch`. The first count builds the multiset.
+  // It serves the epochs from `first_epoch` on. The first count builds the multiset.
   SlidingWindow(const DistinctRead& read, Epoch first_epoch)
       : shape_(read), first_epoch_(first_epoch) {}
 
@@ -40,36 +39,16 @@ class SlidingWindow {
 
   // Sets `result` if it returns kCounted. All suspended counts share their progress.
   Outcome count_keys(const Request& request, WorkBudget& budget, std::uint64_t& result);
-
-  // For the writer: `row` replaces the live row `old_row`. Either may be null.
-  void record_change(Store& store, const NodeRecord& record, const EdgeRowView* old_row,
-                     const EdgeRowView* row);
+  // Makes the list log its changes until the horizon passes the applied epoch.
+  static void retain_changes(const DistinctRead& read);
 
  private:
   enum class Phase : std::uint8_t { kRecording, kBuilding, kBuilt, kAbandoned };
-  struct Change {
-    UndoPosition position;
-    std::int64_t time;  // kNoTime for null.
-    DistinctKey key;
-    DistinctKey neighbor;
-    std::int32_t difference;
-    // Set if the shape has a condition, which only a read can evaluate.
-    std::unique_ptr<RowChange> row;
-
-    std::size_t measure_bytes() const {
-      return sizeof(Change) + (row ? sizeof(RowChange) + row->encoded_row.size() : 0);
-    }
-  };
-  struct Update {
-    DistinctKey key;
-    std::int32_t difference;
-  };
-  // What the multiset holds, or has held.
+  // What the multiset holds.
   struct Version {
     Epoch epoch;
     UndoPosition end;  // Of `epoch`.
     CellRange window;
-    std::uint64_t update_count;  // The number of updates before it, trimmed ones included.
   };
   // Rows that must still enter or leave the multiset, for it to match `current_`.
   struct PendingScan {
@@ -85,18 +64,12 @@ class SlidingWindow {
   void begin_shift(const DistinctRead& read);
   // Returns true if none is left.
   bool run_pending_scans(const DistinctRead& read, WorkBudget& budget);
-  // Returns to the newest version that is not after the read's epoch. False if there is none.
-  bool roll_back(const DistinctRead& read, WorkBudget& budget);
-  // Applies some epochs, up to that of the read. These two return false if that takes too long.
-  bool roll_forward(const Request& request, WorkBudget& budget);
-  bool scan_neighbor(const DistinctRead& read, const EpochState& state, const NodeKey& neighbor,
-                     std::int32_t difference, WorkBudget& budget);
-  void update_count(const DistinctKey& key, std::int64_t difference);
-  // Updates the count of each of `keys_`, and empties that.
-  void commit_keys(std::int32_t difference, WorkBudget& budget);
-  // Appends `current_` to the history, and trims that.
-  void save_version(const DistinctRead& read);
-  void trim_changes(UndoPosition start);
+  // These two lock the log. The first returns false if it lacks the changes since `position`.
+  static bool has_changes_from(const DistinctRead& read, UndoPosition position);
+  // Moves by some epochs toward that of the read. kCounted means that it has made progress.
+  Outcome replay_changes(const DistinctRead& read, WorkBudget& budget);
+  // Updates the count of each of `keys`, and empties that.
+  void commit_keys(DistinctKeys& keys, std::int32_t difference, WorkBudget& budget);
   void update_byte_count();
 
   const WindowShape shape_;
@@ -110,14 +83,8 @@ class SlidingWindow {
   std::set<std::uint16_t> dependencies_;  // See EdgeCondition::dependencies.
   std::optional<Version> current_;
   std::vector<PendingScan> pending_scans_;
-  // Of rows of any time that pass the filter, by position. A delete of a neighbor is none.
-  std::deque<Change> changes_;
-  std::size_t change_byte_count_ = 0;
-  UndoPosition changes_start_ = kBeforeAll;  // The changes before it are trimmed.
-  std::deque<Version> history_;
-  std::deque<Update> updates_;  // Since the first version of `history_`.
-  std::uint64_t update_count_ = 0;
   DistinctKeys keys_;
+  DistinctKeys removed_keys_;
 };
 
 }  // namespace epochgraph::graph_internal

@@ -8,7 +8,7 @@
 namespace epochgraph::graph_internal {
 namespace {
 
-// Each window of a list adds to the cost of every write of that list.
+// A read searches them linearly.
 constexpr std::size_t kMaxWindowsPerList = 32;
 // A window copies the strings of its filters.
 constexpr std::size_t kMaxFilterBytes = 4096;
@@ -99,14 +99,14 @@ auto SlidingWindowCache::find_window(const DistinctRead& read) const -> Match {
 }
 
 void SlidingWindowCache::add_window(const DistinctRead& read) const {
-  // The writer tests rows with the catalog of the applied epoch.
+  // The catalog of an epoch that is being applied has passed adopt_catalog already.
   if (read.store.epochs.back().catalog != read.store.catalog ||
       count_filter_bytes(read.scan) + read.get_condition_key().size() > kMaxFilterBytes) {
     return;
   }
   const std::scoped_lock lock(mutex_);
   if (find_entry(read) != nullptr || byte_count_ >= get_max_byte_count(read.store)) return;
-  auto window = std::make_shared<SlidingWindow>(read, last_change_epoch_);
+  auto window = std::make_shared<SlidingWindow>(read, last_catalog_epoch_);
   std::vector<Entry>& entries = lists_[ListId(read.record, read.scan.list)];
   // Any fixed order of replacement has a sequence of reads for which no window is ever built.
   Entry& entry = entries.size() < kMaxWindowsPerList
@@ -114,6 +114,7 @@ void SlidingWindowCache::add_window(const DistinctRead& read) const {
                      : entries[mix_bits(++replacement_count_) % entries.size()];
   if (entry.window && entry.window->has_multiset()) return;
   entry.window = std::move(window);
+  SlidingWindow::retain_changes(read);
   update_entry(entry, read);
 }
 
@@ -122,50 +123,7 @@ std::size_t SlidingWindowCache::count_bytes() const {
   for (auto& [list, entries] : lists_) {
     for (Entry& entry : entries) update_byte_count(entry);
   }
-  return byte_count_ + tombstones_.size() * sizeof(Tombstone);
-}
-
-void SlidingWindowCache::record_change(Store& store, const NodeRecord& record,
-                                       std::vector<Entry>& entries, const EdgeRowView* old_row,
-                                       const EdgeRowView* row) {
-  std::erase_if(entries, [&](Entry& entry) {
-    entry.window->record_change(store, record, old_row, row);
-    update_byte_count(entry);
-    // Reads keep the limit, unless changes arrive much faster than they do.
-    const bool is_erased = byte_count_ > get_max_byte_count(store) / 4 * 5;
-    if (is_erased) byte_count_ -= entry.byte_count;
-    return is_erased;
-  });
-}
-
-void SlidingWindowCache::record_write(Store& store, const NodeRecord& record, const ListId& list,
-                                      RowSpan old_row, RowSpan row) {
-  last_change_epoch_ = store.epochs.back().epoch + 1;
-  const auto found = lists_.find(list);
-  if (found == lists_.end()) return;
-  const RowLayout* layout = &store.layouts[list.key.edge_type.value];
-  const EdgeRowView old_view{layout, list.key.neighbor_label, nullptr, 0, old_row};
-  const EdgeRowView view{layout, list.key.neighbor_label, nullptr, 0, row};
-  record_change(store, record, found->second, old_row.empty() ? nullptr : &old_view, &view);
-}
-
-void SlidingWindowCache::record_removals(Store& store, const NodeRecord& record, const ListId& list,
-                                         const EdgeBlock& block,
-                                         std::span<const std::uint8_t> indexes) {
-  last_change_epoch_ = store.epochs.back().epoch + 1;
-  const auto found = lists_.find(list);
-  if (found == lists_.end()) return;
-  const RowLayout* layout = &store.layouts[list.key.edge_type.value];
-  for (const std::uint8_t index : indexes) {
-    if (store.tombstones.find_death(list, block, index) != kNever) continue;
-    const EdgeRowView view{layout, list.key.neighbor_label, &block, index};
-    record_change(store, record, found->second, &view, nullptr);
-  }
-}
-
-void SlidingWindowCache::record_tombstone(const Store& store, const Tombstone& tombstone) {
-  last_change_epoch_ = store.epochs.back().epoch + 1;
-  if (!lists_.empty()) tombstones_.push_back(tombstone);
+  return byte_count_;
 }
 
 template <typename Predicate>
@@ -176,11 +134,10 @@ void SlidingWindowCache::erase_entries(Predicate is_erased) {
     for (const Entry& entry : list->second) byte_count_ += entry.byte_count;
     list = list->second.empty() ? lists_.erase(list) : std::next(list);
   }
-  if (lists_.empty()) tombstones_.clear();
 }
 
 void SlidingWindowCache::adopt_catalog(const Store& store, const Catalog& previous) {
-  last_change_epoch_ = store.epochs.back().epoch + 1;
+  last_catalog_epoch_ = store.epochs.back().epoch + 1;
   const Catalog& next = *store.catalog;
   const bool has_same_splits =
       previous.split_nodes == next.split_nodes && previous.merging_node == next.merging_node;
@@ -194,8 +151,6 @@ void SlidingWindowCache::adopt_catalog(const Store& store, const Catalog& previo
 
 void SlidingWindowCache::free_unused_windows(const Store& store) {
   const EpochState& horizon = store.epochs.front();
-  while (!tombstones_.empty() && tombstones_.front().position < horizon.end)
-    tombstones_.pop_front();
   if (horizon.timestamp < last_scan_time_ + kScanIntervalMs) return;
   last_scan_time_ = horizon.timestamp;
   erase_entries([&](const Entry& entry) { return entry.applied_epoch < horizon.epoch; });

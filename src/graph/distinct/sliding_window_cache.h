@@ -17,7 +17,6 @@
 namespace epochgraph::graph_internal {
 
 struct DistinctRead;
-struct EdgeRowView;
 class SlidingWindow;
 struct Store;
 
@@ -32,19 +31,11 @@ class SlidingWindowCache {
   Match find_window(const DistinctRead& read) const;
   // Adds one unless there is one, or the list has too many. That only starts to record changes.
   void add_window(const DistinctRead& read) const;
-  const std::deque<Tombstone>& get_tombstones() const { return tombstones_; }
   std::size_t count_bytes() const;
   // Any thread may call these two.
   bool has_windows() const { return byte_count_ > 0; }
   void limit_growth(std::uint64_t byte_count);
 
-  // Called before `row` is written. `old_row` is empty unless it replaces a live row.
-  void record_write(Store& store, const NodeRecord& record, const ListId& list, RowSpan old_row,
-                    RowSpan row);
-  // Called before the rows `indexes` of `block` are erased, and before their strings are released.
-  void record_removals(Store& store, const NodeRecord& record, const ListId& list,
-                       const EdgeBlock& block, std::span<const std::uint8_t> indexes);
-  void record_tombstone(const Store& store, const Tombstone& tombstone);
   // Frees the windows whose rows store.catalog may show differently than `previous`.
   void adopt_catalog(const Store& store, const Catalog& previous);
   // Called after the horizon has advanced.
@@ -65,8 +56,6 @@ class SlidingWindowCache {
   Entry* find_entry(const DistinctRead& read) const;
   void update_entry(Entry& entry, const DistinctRead& read) const;
   void update_byte_count(Entry& entry) const;
-  void record_change(Store& store, const NodeRecord& record, std::vector<Entry>& entries,
-                     const EdgeRowView* old_row, const EdgeRowView* row);
   template <typename Predicate>
   void erase_entries(Predicate is_erased);
 
@@ -75,9 +64,8 @@ class SlidingWindowCache {
   mutable std::atomic<std::size_t> byte_count_ = 0;
   std::atomic<std::size_t> budget_byte_count_ = SIZE_MAX;
   mutable std::uint64_t replacement_count_ = 0;
-  std::deque<Tombstone> tombstones_;  // From the horizon on, while there are windows.
-  Epoch last_change_epoch_;           // Of any row of the partition.
-  TimestampMs last_scan_time_ = 0;    // The horizon's, when all entries were last checked.
+  Epoch last_catalog_epoch_;
+  TimestampMs last_scan_time_ = 0;  // The horizon's, when all entries were last checked.
 };
 
 }  // namespace epochgraph::graph_internal

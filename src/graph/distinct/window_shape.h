@@ -41,8 +41,6 @@ class WindowShape {
   bool matches_read(const DistinctRead& read) const;
   // It has no filter of the time property.
   const EdgeScan& get_scan() const { return scan_; }
-  std::optional<PropertyId> get_property() const { return property_; }
-  bool has_condition() const { return !condition_key_.empty(); }
 
  private:
   Scalar copy_scalar(const Scalar& value);

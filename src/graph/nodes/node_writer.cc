@@ -53,7 +53,6 @@ void NodeWriter::record_change(NodeRecord& record, const PropertyUpdate& old, co
 void NodeWriter::delete_node(const NodeKey& key) {
   const UndoPosition position = store_.log.advance_clock();
   store_.tombstones.add_tombstone(key, position);
-  store_.sliding_windows.record_tombstone(store_, {key, position});
   if (NodeRecord* fragment = store_.find_live_node(NodeRole::kFragment, key))
     store_.end_incarnation(NodeRole::kFragment, fragment, position);
   NodeRecord* record =

@@ -89,17 +89,20 @@ const Tombstone* TombstoneSet::find_next(UndoPosition begin) const {
   return nullptr;
 }
 
-RowSelection TombstoneSet::select_possibly_dead_rows(const EdgeBlock& block) const {
-  RowSelection selection(0, block.get_row_count());
+RowSelection TombstoneSet::select_possibly_dead_rows(const EdgeBlock& block,
+                                                     RowSelection selection) const {
   if (!ranges.is_empty()) return selection;
+  std::array<std::int64_t, kMaxBlockRowCount> key_lows;
+  std::array<bool, kMaxBlockRowCount> null_flags;
+  block.read_cells(kNeighborLowColumn, selection, key_lows.data(), null_flags.data());
+  const std::span filter(filter_);
+  const std::size_t row_count = selection.count;
   std::size_t count = 0;
-  block.visit_values(kNeighborLowColumn, selection.count,
-                     [&, filter = std::span(filter_)](std::size_t index, std::int64_t key_low) {
-                       const std::uint64_t hash = compute_hash(static_cast<std::uint64_t>(key_low));
-                       if (has_filter_bits(filter[scale_hash(hash, filter.size())], hash))
-                           [[unlikely]]
-                         selection.indexes[count++] = static_cast<std::uint8_t>(index);
-                     });
+  for (std::size_t index = 0; index < row_count; ++index) {
+    const std::uint64_t hash = compute_hash(static_cast<std::uint64_t>(key_lows[index]));
+    if (has_filter_bits(filter[scale_hash(hash, filter.size())], hash)) [[unlikely]]
+      selection.indexes[count++] = selection.indexes[index];
+  }
   selection.count = count;
   return selection;
 }

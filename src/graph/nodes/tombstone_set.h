@@ -62,7 +62,10 @@ class TombstoneSet {
     return has_filter_bits(filter_[scale_hash(hash, filter_.size())], hash);
   }
   // The rows of `block` for which find_death may not return kNever.
-  RowSelection select_possibly_dead_rows(const EdgeBlock& block) const;
+  RowSelection select_possibly_dead_rows(const EdgeBlock& block) const {
+    return select_possibly_dead_rows(block, {0, block.get_row_count()});
+  }
+  RowSelection select_possibly_dead_rows(const EdgeBlock& block, RowSelection selection) const;
 
   // Prefetches what find_death and record_write read first for a row with the neighbor `key`.
   void prefetch_filter(const NodeKey& key) const {

@@ -110,6 +110,8 @@ void DeadRowFinder::search_segments(const Search& search) {
     position_ = entry->first;
     if (position_ == kMaxEdgeKey || search.budget <= 0) return;
   }
+  // The new filter needs all rows of the segment, also those of a predecessor that has joined it.
+  position_ = entry == segments_.begin() ? kMinEdgeKey : std::prev(entry)->first;
   const EdgeKey end_key = entry->first;
   word_count_ -= std::exchange(entry->second, {}).filter.size();
   std::vector<std::uint64_t> hashes;
@@ -118,7 +120,7 @@ void DeadRowFinder::search_segments(const Search& search) {
     for (std::size_t index = 0; index < block.get_row_count(); ++index)
       hashes.push_back(hash_neighbor(block.get_neighbor_low(index)));
   }
-  // A segment within one block has lost most of its rows, so it joins the next one.
+  // A segment that has lost most of its rows joins the next one.
   if (position_ > end_key && hashes.size() <= kMaxBlockRowCount) {
     segments_.erase(end_key);
     Segment& next = segments_.upper_bound(end_key)->second;

@@ -29,15 +29,14 @@ void subtract_blocks(const EdgeBranch& branch, const EdgeKey& position,
   }
 }
 
-bool is_long_scan(const FoldedScan& read, const EdgeScanner& scanner, const EdgeKey& position,
-                  bool is_resumed) {
+bool is_long_scan(const FoldedScan& read, std::span<const CellFilter> filters,
+                  const EdgeKey& position, bool is_resumed) {
   const EdgeScan& scan = read.scan;
   std::size_t missing_count = is_resumed ? 1 : scan.folder->min_block_count;
-  if (scan.neighbor || !scan.edge_id.lower.is_null() || !scan.edge_id.upper.is_null() ||
-      !read.list.tree.is_branch()) {
+  if (scan.neighbor || !scan.edge_id.lower.is_null() || !scan.edge_id.upper.is_null()) {
     return false;
   }
-  subtract_blocks(*read.list.tree.get_branch(), position, scanner.get_filters(), missing_count);
+  subtract_blocks(*read.list.tree.get_branch(), position, filters, missing_count);
   return missing_count == 0;
 }
 
@@ -115,8 +114,7 @@ class FoldingScan {
     }
     if (!lock) lock.lock();
     const absl::Cleanup update_byte_count = [&] { cache.update_byte_count(partials_); };
-    partials_.row_count = read_.list.row_count;
-    partials_.applied_epoch = read_.store.epochs.back().epoch;
+    partials_.record_read(read_.store, read_.list);
     const bool has_spare_memory = cache.has_spare_memory(read_.store);
     TileSet* tile_set = find_tile_set(has_spare_memory);
     if (tile_set == nullptr || !select_epoch(*tile_set) || !find_excluded_rows())
@@ -152,10 +150,8 @@ class FoldingScan {
 
   // Returns false if the tiles cannot serve the epoch of the scan.
   bool select_epoch(TileSet& tile_set) {
-    // The log lacks the rows that a schema change has deleted.
     const auto has_changes_from = [&](UndoPosition position) {
-      return position >= std::max(partials_.log.get_start(), read_.store.epochs.front().end) &&
-             !read_.store.tombstones.ranges.has_tombstone(list_id_.key.edge_type, position);
+      return partials_.has_changes_from(read_.store, list_id_.key.edge_type, position);
     };
     if (!has_changes_from(read_.state.end)) return false;
     if (tile_set.is_updating || !has_changes_from(tile_set.next_change.position)) {
@@ -238,12 +234,15 @@ bool fold_list(FoldedScan& read, BlockFolder& block_folder, bool is_resumed, Edg
   const ListId list_id(read.record, read.scan.list);
   EdgeScanner scanner(read.store, read.state, read.record, read.scan);
   scanner.set_block_visitor(block_folder);
+  const std::span<const CellFilter> filters = scanner.get_filters();
+  const EdgeKey initial_position = position;
   const auto find_key = [&]() -> std::optional<std::string> {
-    if (!find_windows(read, scanner.get_filters()) || block_folder.get_request() == nullptr)
+    if (!is_long_scan(read, filters, initial_position, is_resumed) ||
+        !find_windows(read, filters) || block_folder.get_request() == nullptr)
       return std::nullopt;
     return make_tile_key(read);
   };
-  if (!is_long_scan(read, scanner, position, is_resumed))
+  if (!read.list.tree.is_branch())
     return scanner.scan_tree(read.list.tree, position, budget, visitor);
   ListPartials* partials = cache.find_list(list_id);
   std::optional<std::string> key = partials != nullptr ? find_key() : std::nullopt;
@@ -264,7 +263,7 @@ bool fold_list(FoldedScan& read, BlockFolder& block_folder, bool is_resumed, Edg
   if (!key) return is_done;
   if (partials == nullptr) partials = &cache.find_or_add_list(list_id);
   const std::lock_guard lock(partials->mutex);
-  partials->applied_epoch = read.store.epochs.back().epoch;
+  partials->record_read(read.store, read.list);
   partials->record_scan(*key);
   cache.update_byte_count(*partials);
   return is_done;

@@ -12,7 +12,8 @@ constexpr std::size_t kMaxScanHashCount = 256;
 // The log keeps the changes of this time for reads at older epochs.
 constexpr TimestampMs kRecentTimeMs = 2000;
 // Replaying a longer log would cost about as much as rebuilding the tiles.
-constexpr std::size_t kLogBytesPerRow = 32;
+constexpr std::size_t kMinLogBytesPerRow = 32;
+constexpr std::size_t kLogBytesPerCell = 2;
 constexpr std::size_t kMinLogBytes = 64 << 10;
 constexpr std::size_t kMaxLogBytes = 16 << 20;
 constexpr std::size_t kTrimIntervalBytes = 8 << 10;
@@ -70,6 +71,27 @@ void ListPartials::discard_idle_tile_set(const Store& store) {
 void ListPartials::discard_tile_sets() {
   for (const auto& tile_set : tile_sets_) discard_tiles(*tile_set);
   tile_sets_.clear();
+  retained_epoch_.reset();
+}
+
+void ListPartials::record_read(const Store& store, const AdjacencyList& list) {
+  const std::size_t column_count = store.layouts[list.get_key().edge_type.value].get_column_count();
+  max_log_bytes_ = std::clamp<std::size_t>(
+      list.row_count * std::max(kMinLogBytesPerRow, kLogBytesPerCell * column_count), kMinLogBytes,
+      kMaxLogBytes);
+  applied_epoch = store.epochs.back().epoch;
+}
+
+void ListPartials::retain_log(const Store& store) {
+  if (!log.is_recording()) log.start_recording(store.partials.get_log_start(store.log));
+  retained_epoch_ = store.epochs.back().epoch;
+}
+
+bool ListPartials::has_changes_from(const Store& store, EdgeTypeId edge_type,
+                                    UndoPosition position) const {
+  // The log lacks the rows that a schema change has deleted.
+  return position >= std::max(log.get_start(), store.epochs.front().end) &&
+         !store.tombstones.ranges.has_tombstone(edge_type, position);
 }
 
 void ListPartials::append_write(Store& store, const RowLayout& layout, RowSpan row,
@@ -104,13 +126,14 @@ bool ListPartials::free_unused_memory(const Store& store, WorkBudget& budget) {
     }
     return position < usable_start;
   });
-  if (tile_sets_.empty()) {
+  if (retained_epoch_ >= store.epochs.front().epoch) {
+    needed_start = usable_start;
+  } else if (tile_sets_.empty()) {
     dead_row_finder = {};
   } else {
     needed_start = std::min(needed_start, find_recent_start(store));
   }
-  const bool is_trimmed = log.trim_changes(
-      needed_start, std::clamp(row_count * kLogBytesPerRow, kMinLogBytes, kMaxLogBytes), budget);
+  const bool is_trimmed = log.trim_changes(needed_start, max_log_bytes_, budget);
   trimmed_byte_count_ = log.get_byte_count();
   while (!garbage_.empty() && garbage_.back().free_tiles(budget)) garbage_.pop_back();
   return is_trimmed && garbage_.empty();

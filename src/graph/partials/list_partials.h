@@ -1,5 +1,5 @@
-// The stored aggregates of one list, and the log of changes that keeps them current.
-// Threads: a reader holds `mutex`. The writer needs only the partition's latch.
+// The stored aggregates of one list, and the log of changes that keeps them and its sliding windows
+// current. Threads: a reader holds `mutex`. The writer needs only the partition's latch.
 #pragma once
 
 #include <atomic>
@@ -35,7 +35,16 @@ class ListPartials {
   void discard_tiles(TileSet& tile_set);
   // Discards the least recently used TileSet, unless a recent read has used it.
   void discard_idle_tile_set(const Store& store);
+  // Also ends the effect of retain_log.
   void discard_tile_sets();
+
+  // Called by every read that uses the log.
+  void record_read(const Store& store, const AdjacencyList& list);
+  // Starts the log, and keeps all that fits in it until the horizon passes the applied epoch.
+  void retain_log(const Store& store);
+  // True if the log has all changes of the list's rows from `position` on, once `dead_row_finder`
+  // has completed it.
+  bool has_changes_from(const Store& store, EdgeTypeId edge_type, UndoPosition position) const;
 
   // These require log.is_recording(). `death` is that of the removed row, or kNever.
   void record_insert(Store& store, const RowLayout& layout, RowSpan row, bool is_new_key);
@@ -43,7 +52,7 @@ class ListPartials {
 
   // Frees the tiles and the changes that no read can use. Returns false if some are left.
   bool free_unused_memory(const Store& store, WorkBudget& budget);
-  bool is_empty() const { return tile_sets_.empty() && garbage_.empty() && log.is_empty(); }
+  bool is_empty() const { return !log.is_recording() && garbage_.empty() && log.is_empty(); }
   // The change of the memory use since the last call.
   std::int64_t take_byte_difference();
   std::int64_t get_reported_bytes() const { return reported_byte_count_; }
@@ -52,9 +61,7 @@ class ListPartials {
   std::atomic<bool> is_building = false;  // The last step has left tiles to build.
   RowChangeLog log;
   DeadRowFinder dead_row_finder;
-  // As of the last read:
-  std::uint64_t row_count = 0;
-  Epoch applied_epoch;
+  Epoch applied_epoch;  // As of the last read.
 
  private:
   void append_write(Store& store, const RowLayout& layout, RowSpan row, bool is_removal);
@@ -62,6 +69,8 @@ class ListPartials {
   std::vector<std::unique_ptr<TileSet>> tile_sets_;  // The most recently used one is first.
   std::vector<std::uint32_t> scan_hashes_;           // A ring buffer.
   std::size_t scan_count_ = 0;
+  std::size_t max_log_bytes_ = 0;
+  std::optional<Epoch> retained_epoch_;  // The applied one at the last call of retain_log.
   std::vector<TileTree> garbage_;
   std::size_t trimmed_byte_count_ = 0;  // Of `log`, after it was last trimmed.
   std::int64_t reported_byte_count_ = 0;
