@@ -146,15 +146,16 @@ class ApplyBenchmark {
     print_memory("at the end of the stream");
   }
 
-  // Applies make_event(index) for about a tenth of `node_count` nodes, and lets the versions
-  // expire.
+  // Applies make_event(index) for a tenth of `node_count` nodes.
   template <typename EventFactory>
   void apply_node_events(std::string_view title, std::uint32_t node_count,
                          EventFactory make_event) {
-    std::uint32_t event_count = 0;
-    for (std::vector<Event> events(kStreamEventsPerEpoch); event_count < node_count / 10;) {
-      for (Event& event : events) event = make_event(event_count++ * 10 % node_count);
-      apply_delivery(encode_delivery(events));
+    const std::uint32_t event_count = node_count / 10;
+    std::vector<Event> events;
+    for (std::uint32_t index = 0; index < event_count; ++index) {
+      events.push_back(make_event(10 * index));
+      if (events.size() == kStreamEventsPerEpoch || index + 1 == event_count)
+        apply_delivery(encode_delivery(std::exchange(events, {})));
     }
     print_costs(title, event_count);
   }

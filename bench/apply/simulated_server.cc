@@ -79,15 +79,6 @@ void SimulatedServer::apply_epoch(TimestampMs timestamp, std::string_view delive
   costs_.maintenance_time += get_thread_cpu_time() - applied_time;
 }
 
-void SimulatedServer::release_versions(TimestampMs timestamp) {
-  const std::string delivery = encode_delivery({});
-  const auto has_work = [](const auto& partition) { return partition->has_maintenance_work(); };
-  for (std::uint64_t count = 0;
-       count <= retained_epoch_count_ || std::ranges::any_of(partitions_, has_work); ++count) {
-    apply_epoch(timestamp, delivery);
-  }
-}
-
 Duration SimulatedServer::verify_indexes() {
   const Duration start_time = get_thread_cpu_time();
   for (const auto& partition : partitions_) {

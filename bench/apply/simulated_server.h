@@ -29,8 +29,6 @@ class SimulatedServer {
   std::string encode_delivery(std::string_view records) const;
   // Also advances the horizon, and runs maintenance.
   void apply_epoch(TimestampMs timestamp, std::string_view delivery);
-  // Applies empty epochs until the horizon has passed all others and maintenance is complete.
-  void release_versions(TimestampMs timestamp);
   Costs take_costs() { return std::exchange(costs_, {}); }
 
   // These run one pass over all replicas, and return its CPU time.

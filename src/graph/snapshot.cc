@@ -116,7 +116,7 @@ std::size_t Snapshot::prefetch_replicated_property(const EdgeView& edge,
   const EdgeRowView& row = edge.get_row();
   std::array<std::uint64_t, kPrefetchBatchSize> key_lows;
   const std::size_t count = std::min(row.next_indexes.size(), key_lows.size());
-  if (count < 2) return 0;
+  if (count == 0) return 0;
   for (std::size_t index = 0; index < count; ++index)
     key_lows[index] = row.block->get_neighbor_low(row.next_indexes[index]);
   store_->replicated.get_store()->prefetch_values({row.neighbor_label, property},

@@ -1,10 +1,12 @@
 #include <gmock/gmock.h>
 
 #include "model/event_parser.h"
+#include "model/keyed_delete.h"
 #include "model/record.h"
 #include "model/schema_change.h"
 #include "model/schema_json.h"
 #include "model/slicer.h"
+#include "model/suppression.h"
 
 namespace epochgraph {
 namespace {
@@ -209,6 +211,33 @@ TEST(SlicerTest, KeepsInputOrderAndStoresBroadcastRecordsOnce) {
   EXPECT_TRUE(decode_records(replicated_slice) == expected_replicated_records);
   EXPECT_LT(sliced.get_memory_size(), 5 * sequence.size());
   EXPECT_EQ(sliced.copy_slice(PartitionId(100)), "");
+}
+
+TEST(SlicerTest, DeletesByKeyOnlyWhereEveryReplicaCanApplyThat) {
+  Catalog catalog = make_catalog();
+  Record record{.operation = Operation::kDeleteNode,
+                .node = {LabelId(1), Scalar::make_string("b")}};
+  std::string sequence;
+  const auto make_slice = [&](SliceLayout layout) {
+    sequence.clear();
+    append_record(record, sequence);
+    return SlicedRecords(std::array{std::string_view(sequence)}, catalog, layout)
+        .copy_slice(PartitionId(3));
+  };
+  const std::string slice = make_slice(SliceLayout::kShared);
+  const std::string_view bytes = ByteReader(slice).read_string();
+  ASSERT_TRUE(is_keyed_delete(bytes));
+  EXPECT_EQ(decode_keyed_delete(bytes), catalog.make_key(LabelId(1), record.node.id));
+  EXPECT_EQ(decode_keyed_delete(bytes.substr(0, bytes.size() - 1)), std::nullopt);
+  Record decoded;
+  EXPECT_FALSE(decode_record(bytes, decoded));
+
+  EXPECT_TRUE(decode_records(make_slice(SliceLayout::kSelfContained)) == std::vector{record});
+  catalog.cluster_version = kThirdClusterVersion;
+  EXPECT_TRUE(decode_records(make_slice(SliceLayout::kShared)) == std::vector{record});
+  catalog.cluster_version = kFourthClusterVersion;
+  record.properties = {{kSuppressionProperty, Scalar::make_int(1000)}};
+  EXPECT_TRUE(decode_records(make_slice(SliceLayout::kShared)) == std::vector{record});
 }
 }  // namespace
 }  // namespace epochgraph

@@ -4,6 +4,7 @@
 #include <limits>
 
 #include "model/edge_copy.h"
+#include "model/keyed_delete.h"
 #include "model/suppression.h"
 
 namespace epochgraph {
@@ -74,7 +75,8 @@ class SlicedRecords::Router {
     } else if (record.operation == Operation::kUpsertNode) {
       route_node_upsert(record, key, framed_bytes);
     } else {
-      output_.broadcast_routes_.add_route(make_route(framed_bytes));
+      output_.broadcast_routes_.add_route(
+          make_route(can_delete_by_key(record) ? store_keyed_delete(key) : framed_bytes));
       if (is_shared_ && changes_replicated_values(record, catalog_))
         output_.replicated_routes_.add_route(make_route(framed_bytes));
       if (const SplitNode* split = catalog_.find_split_node(key)) {
@@ -102,9 +104,25 @@ class SlicedRecords::Router {
     output_.partition_routes_[partition.value].add_route(make_route(framed_bytes));
   }
 
+  // The replicated slice has the original of a delete that changes replicated values.
+  bool can_delete_by_key(const Record& record) const {
+    return is_shared_ && catalog_.cluster_version >= kFourthClusterVersion &&
+           record.node.id.type == ScalarType::kString && record.properties.empty();
+  }
+
+  std::string_view store_keyed_delete(const NodeKey& key) {
+    encoded_record_.clear();
+    append_keyed_delete(key, encoded_record_);
+    return store_encoded_record();
+  }
+
   std::string_view store_derived_record(const Record& record) {
     encoded_record_.clear();
     append_record(record, encoded_record_);
+    return store_encoded_record();
+  }
+
+  std::string_view store_encoded_record() {
     std::list<std::string>& chunks = output_.derived_records_;
     const std::size_t capacity = chunks.empty() ? 0 : chunks.back().capacity();
     if (chunks.empty() || chunks.back().size() + encoded_record_.size() > capacity) {

@@ -41,6 +41,10 @@ void set_bits(char* row, std::size_t bit_offset, std::uint64_t bits) {
 constexpr std::size_t kMaxUnalignedWidth = 56;
 // The base of a single value holds its leading bits; this many others mean that it is as wide.
 constexpr std::size_t kMaxSingleValueWidth = 24;
+// A smaller block is cheap to encode again.
+constexpr std::size_t kMinRowCountForHeadroom = 8;
+// Each new bit of the insert epochs would make a block be encoded again.
+constexpr std::size_t kMinEpochWidth = 12;
 
 // Linux places the heap and mappings in the upper half of a 47-bit address space.
 bool may_be_address(std::int64_t value) { return value >> 46 == 1; }
@@ -91,6 +95,12 @@ EdgeBlock::Column EdgeBlock::Column::make_column(const CellRange& range, bool ha
 }
 
 void EdgeBlock::Column::lower_base(std::int64_t max_value) {
+  // Random bits fill an aligned range, and so do codes and amounts that begin near zero.
+  const std::uint64_t aligned_base = get_base() & ~get_mask();
+  if ((width > kMaxUnalignedWidth || get_base() <= get_mask() / 4) &&
+      static_cast<std::uint64_t>(max_value) - aligned_base <= get_mask()) {
+    return set_base(static_cast<std::int64_t>(aligned_base));
+  }
   const std::uint64_t unused_count =
       get_mask() - (static_cast<std::uint64_t>(max_value) - get_base());
   Column lowered = *this;
@@ -124,6 +134,14 @@ std::size_t EdgeBlock::distribute_padding(std::span<Column> descriptors) const {
   std::size_t first_index = 0;
   for (std::size_t index = 0; index < descriptors.size(); ++index) {
     if (descriptors[index].width > kMaxUnalignedWidth) first_index = index;
+  }
+  // A property that has only been 0 or false is likely to be 1 next.
+  for (Column& descriptor : descriptors.subspan(first_index)) {
+    if (padding_bit_count > 0 && row_count_ >= kMinRowCountForHeadroom && descriptor.width == 0 &&
+        descriptor.null_mode == kNoNulls && descriptor.get_base() == 0) {
+      descriptor.width = 1;
+      --padding_bit_count;
+    }
   }
   for (std::size_t old_count = 0;
        std::exchange(old_count, padding_bit_count) != padding_bit_count;) {
@@ -175,7 +193,12 @@ EdgeBlock* EdgeBlock::create_block(const RowBuffer& rows, std::size_t begin, std
     }
   }
   header.has_insert_epochs_ = has_flag(kInsertEpochColumn, 0) ? 1 : 0;
-  if (header.has_insert_epochs()) add_descriptor(kInsertEpochColumn);
+  if (header.has_insert_epochs()) {
+    add_descriptor(kInsertEpochColumn);
+    if (header.time_column_ != 0 && row_count >= kMinRowCountForHeadroom &&
+        descriptors.back().width < kMinEpochWidth)
+      descriptors.back().width = kMinEpochWidth;
+  }
   for (std::size_t column = kLeadingColumnCount; column < header.column_count_; ++column) {
     add_descriptor(column);
   }

@@ -21,6 +21,13 @@ std::size_t limit_row_count(const EdgeBlock* block, std::size_t column_count) {
   return std::clamp(block->count_fitting_rows(kMaxBlockBytes), kMinFullBlockRowCount, count);
 }
 
+// Rows in time order arrive at one point of the list, which rows with future times may follow. A
+// split just before that point leaves a fuller block behind than one in the middle.
+std::size_t select_split_index(const RowWrite& write, std::size_t row_count) {
+  if (write.time_column == 0) return row_count / 2;
+  return std::clamp(write.index, row_count / 2, row_count - row_count / 8 - 1);
+}
+
 EdgeBranch* create_branch(Arena& arena) {
   return std::pmr::polymorphic_allocator<>(&arena).new_object<EdgeBranch>(arena);
 }
@@ -182,7 +189,9 @@ void EdgeTreeEditor::write_row(const RowWrite& write, RowSpan row, UndoChain und
   EncodedRow encoded;
   if (block == nullptr || is_overfull || time_column > block->get_time_column() ||
       !block->try_encode_row(row, encoded)) {
-    const std::size_t split_index = is_append ? index : is_overfull ? row_count / 2 : row_count;
+    const std::size_t split_index = is_append     ? index
+                                    : is_overfull ? select_split_index(write, row_count)
+                                                  : row_count;
     return rebuild_block(write, row, split_index, undo, history, scratch);
   }
   if (is_insert) {

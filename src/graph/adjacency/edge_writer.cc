@@ -11,6 +11,16 @@ namespace {
 // For such a row, a redundant undo record is cheaper than a walk of the chain.
 constexpr std::size_t kMaxNarrowColumnCount = 16;
 
+// An insert epoch takes a tenth of the space of an undo record, but every row of the block pays for
+// the column. So only a new list gets it, and a block of a long list whose recent undo records have
+// cost as much. The sweep removes the column once it finds no recent insert in the block.
+bool prefers_insert_epoch(const AdjacencyList& list, const EdgeBlock* block, const UndoLog& log) {
+  constexpr std::size_t kMinChainLength = 12;
+  if (block == nullptr || block->has_insert_epochs()) return true;
+  return list.tree.is_branch() && block->undo.head >= log.get_start() &&
+         block->undo.length >= kMinChainLength;
+}
+
 }  // namespace
 
 EdgeWriter::RowLookup::RowLookup(Store& store, const NodeRecord& node, AdjacencyList& list,
@@ -108,12 +118,10 @@ void EdgeWriter::write_row(AdjacencyList& list, RowLookup& lookup, std::span<Cel
   const bool is_insert = lookup.row.empty();
   const bool is_new_id = store_.is_new_edge_id(edge_type, key.id);
   UndoChain undo = block != nullptr ? block->undo : UndoChain{};
-  // An insert epoch takes a tenth of the space of an undo record, but every row of the block pays
-  // for the column. So only a new list gets it, until the sweep finds no recent insert in a block.
   // A moved row needs a chain, so that release_text keeps the strings of its old key's records. The
   // least id is never new, not even while a checkpoint is loaded.
   if (is_insert && !is_new_id && !is_moved && key.id != kMinCell &&
-      (block == nullptr || block->has_insert_epochs())) {
+      prefers_insert_epoch(list, block, store_.log)) {
     row[kInsertEpochColumn] =
         Cell::make_value(static_cast<std::int64_t>(store_.epochs.back().epoch.value + 1));
   } else {

@@ -193,6 +193,15 @@ const RowLayout& ListIndex::get_row_layout() const {
   return store_->layouts[list_key_.edge_type.value];
 }
 
+// A read at an epoch that the removals do not cover scans the list, which is cheap for a short one.
+std::size_t ListIndex::get_max_removal_count() const {
+  constexpr std::size_t kMinCount = 16;
+  constexpr std::size_t kRowsPerRemoval = 128;
+  return row_count_ < get_long_list_length(get_row_layout())
+             ? kMinCount + row_count_ / kRowsPerRemoval
+             : RemovalLog<RemovedKey>::kMaxKeptCount;
+}
+
 bool ListIndex::is_foreign(const EdgeKey& key) const {
   return !store_->is_owner(key.get_neighbor(list_key_.neighbor_label));
 }
@@ -309,7 +318,8 @@ void ListIndex::remove_row(const ListId& list, EdgeTreeEditor& editor, std::size
     count_row(editor, key, -1);
     update_repeats(editor.get_root(), key, RowChange::kRemoval, death);
   }
-  removals_.append_entry({key.time, hash_field(key.id), hash_field(key.neighbor_low)}, store_->log);
+  removals_.append_entry({key.time, hash_field(key.id), hash_field(key.neighbor_low)}, store_->log,
+                         get_max_removal_count());
 }
 
 void ListIndex::count_row(EdgeTreeEditor& editor, const EdgeKey& key, int difference) {
@@ -362,7 +372,7 @@ bool ListIndex::sweep_index(ListPosition& position, WorkBudget& budget) {
             ? hashed_sets[index]->sweep_block(position.key, is_obsolete_)
             : ordered_sets[index - hashed_sets.size()]->sweep_block(position.key, is_obsolete_));
   }
-  removals_.trim_entries(store_->log);
+  removals_.trim_entries(store_->log, get_max_removal_count());
   if (by_time_) by_time_->removals.trim_entries(store_->log);
   if (neighbor_state_ && neighbor_state_->repeats)
     neighbor_state_->repeats->trim_changes(store_->epochs.back().timestamp);

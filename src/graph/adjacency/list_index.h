@@ -110,6 +110,7 @@ class ListIndex {
   };
 
   const RowLayout& get_row_layout() const;
+  std::size_t get_max_removal_count() const;
   bool is_foreign(const EdgeKey& key) const;
   void start_neighbor_index(const AdjacencyList& list);
   void queue_purge();

@@ -14,6 +14,8 @@ namespace epochgraph::graph_internal {
 template <typename Entry>
 class RemovalLog {
  public:
+  static constexpr std::size_t kMaxKeptCount = 1 << 18;
+
   struct Removal {
     UndoPosition position;
     Entry entry;
@@ -32,15 +34,15 @@ class RemovalLog {
   }
 
   void prefetch_end() const { prefetch_bytes(removals_.data() + removals_.size(), 1); }
-  void append_entry(const Entry& entry, UndoLog& log) {
-    if (removals_.size() == removals_.capacity()) trim_entries(log);
+  void append_entry(const Entry& entry, UndoLog& log, std::size_t max_kept_count = kMaxKeptCount) {
+    if (removals_.size() == removals_.capacity()) trim_entries(log, max_kept_count);
     removals_.push_back({log.advance_clock(), entry});
   }
 
   // Leaves spare capacity for half of the remaining entries, which amortizes the copy.
-  void trim_entries(const UndoLog& log) {
+  void trim_entries(const UndoLog& log, std::size_t max_kept_count = kMaxKeptCount) {
     std::span<const Removal> kept = find_removals(log.get_start());
-    kept = kept.last(std::min(kept.size(), kMaxKeptCount));
+    kept = kept.last(std::min(kept.size(), max_kept_count));
     if (kept.size() < removals_.size())
       start_ = removals_[removals_.size() - kept.size() - 1].position;
     std::vector<Removal> remaining;
@@ -50,8 +52,6 @@ class RemovalLog {
   }
 
  private:
-  static constexpr std::size_t kMaxKeptCount = 1 << 18;
-
   UndoPosition start_;
   std::vector<Removal> removals_;
 };

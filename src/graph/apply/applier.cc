@@ -2,6 +2,7 @@
 
 #include "base/defect.h"
 #include "model/edge_copy.h"
+#include "model/keyed_delete.h"
 
 namespace epochgraph::graph_internal {
 namespace {
@@ -164,36 +165,45 @@ void Applier::decode_next_record(DecodedRecord& decoded) {
   const Record& record = decoded.record;
   const std::string_view bytes = records_.read_string();
   charge_work(budget_, kRecordCost + 2 * compute_byte_cost(bytes.size()));  // Copied and hashed.
+  decoded.half_count = 0;
+  decoded.created_endpoint = nullptr;
+  decoded.is_prefetched = decoded.must_prefetch_dictionary_entries = false;
+  decoded.target_count = 0;
+  const auto add_target = [&](const PrefetchTarget& target) {
+    advance_prefetch(decoded.targets[decoded.target_count++] = target);
+  };
+  const auto add_node_targets = [&] {
+    const NodeKey& key = decoded.node;
+    if (record.operation == Operation::kDeleteNode) store_.tombstones.prefetch_insertion(key);
+    if (store_.is_owner(key)) add_target({&store_.get_table(NodeRole::kOwned, key.label), key});
+  };
+  if (is_keyed_delete(bytes)) {
+    const std::optional<NodeKey> key = decode_keyed_delete(bytes);
+    GRAPH_CHECK(key.has_value(), "malformed node delete in epoch {}", next_->epoch);
+    decoded.record.operation = Operation::kDeleteNode;
+    decoded.node = *key;
+    return add_node_targets();
+  }
   const std::optional<EdgeCopyHeader> copy =
       is_edge_copy(bytes) ? decode_edge_copy(bytes, decoded.record) : std::nullopt;
   GRAPH_CHECK(copy || decode_record(bytes, decoded.record), "malformed record in epoch {}",
               next_->epoch);
   decoded.replaces_edge = copy && copy->kind == EdgeCopyKind::kReplace;
-  decoded.half_count = 0;
-  decoded.created_endpoint = nullptr;
-  decoded.is_prefetched = decoded.must_prefetch_dictionary_entries = false;
-  decoded.targets.clear();
-  const auto add_target = [&](const PrefetchTarget& target) {
-    advance_prefetch(decoded.targets.emplace_back(target));
-  };
   if (record.operation == Operation::kNoop) return;
   const Catalog& catalog = *store_.catalog;
   const NodeKey from = decoded.node =
       copy ? copy->from : catalog.make_key(record.node.label, record.node.id);
   if (!copy && is_upsert(record.operation) && suppress_upsert(decoded)) return;
   if (!record.is_edge_operation()) {
-    if (record.operation == Operation::kDeleteNode) {
-      store_.tombstones.prefetch_insertion(from);
-      if (is_suppression(record)) suppressions_.add_node(record.node);
-    }
-    if (store_.is_owner(from)) add_target({&store_.get_table(NodeRole::kOwned, from.label), from});
-    return;
+    if (record.operation == Operation::kDeleteNode && is_suppression(record))
+      suppressions_.add_node(record.node);
+    return add_node_targets();
   }
   const NodeKey to = copy ? copy->to : catalog.make_key(record.target.label, record.target.id);
   const std::int64_t edge_id = encode_edge_id(record.edge_id, catalog);
   const bool has_splits = !catalog.split_nodes.empty();
+  const bool is_removal = record.operation == Operation::kDeleteEdge;
   const auto add_half = [&](const NodeKey& node, EdgeDirection direction, const NodeKey& neighbor) {
-    if (!store_.is_owner(node)) return;
     if (has_splits && !store_.is_maintained_here(node, neighbor)) {
       if (record.operation != Operation::kUpsertEdge || record.is_conditional) return;
       decoded.node = node;
@@ -209,13 +219,14 @@ void Applier::decode_next_record(DecodedRecord& decoded) {
                                                 has_splits && store_.hubs.has_fragment(neighbor)};
     store_.tombstones.prefetch_filter(neighbor);
     add_target({&store_.get_table(NodeRole::kOwned, node.label), node, half.list,
-                add_record_time(half.key, record, store_.layouts[record.edge_type.value])});
+                add_record_time(half.key, record, store_.layouts[record.edge_type.value]),
+                is_removal});
     if (!half.is_mirrored) return;
     add_target({&store_.get_table(NodeRole::kFragment, neighbor.label), neighbor,
-                get_opposite_list(node, half.list), EdgeKey::make_key(edge_id, node)});
+                get_opposite_list(node, half.list), EdgeKey::make_key(edge_id, node), is_removal});
   };
-  add_half(from, EdgeDirection::kOutgoing, to);
-  add_half(to, EdgeDirection::kIncoming, from);
+  if (store_.is_owner(from)) add_half(from, EdgeDirection::kOutgoing, to);
+  if (store_.is_owner(to)) add_half(to, EdgeDirection::kIncoming, from);
   hash_strings(decoded);
   if (has_splits && store_.is_placed_here(catalog, from, to)) {
     store_.hubs.count_update(from);
@@ -225,7 +236,7 @@ void Applier::decode_next_record(DecodedRecord& decoded) {
 
 void Applier::hash_strings(DecodedRecord& decoded) const {
   const std::span<const PropertyUpdate> updates = decoded.record.properties;
-  decoded.text_hashes.resize(0);
+  if (!decoded.text_hashes.empty()) decoded.text_hashes.resize(0);
   visit_strings(store_, decoded.record, [&](std::size_t index, const StringDictionary& dictionary) {
     if (!std::exchange(decoded.must_prefetch_dictionary_entries, true))
       decoded.text_hashes.resize(updates.size());
@@ -233,7 +244,7 @@ void Applier::hash_strings(DecodedRecord& decoded) const {
   });
 }
 
-void Applier::advance_prefetches(DecodedRecord& decoded) const {
+inline void Applier::advance_prefetches(DecodedRecord& decoded) const {
   if (std::exchange(decoded.is_prefetched, true)) return;
   if (std::exchange(decoded.must_prefetch_dictionary_entries, false)) {
     visit_strings(store_, decoded.record,
@@ -241,7 +252,7 @@ void Applier::advance_prefetches(DecodedRecord& decoded) const {
                     dictionary.prefetch_first_entry(decoded.text_hashes[index]);
                   });
   }
-  for (PrefetchTarget& target : decoded.targets) {
+  for (PrefetchTarget& target : std::span(decoded.targets).first(decoded.target_count)) {
     if (target.stage == PrefetchTarget::Stage::kDone) continue;
     advance_prefetch(target);
     decoded.is_prefetched = false;

@@ -63,7 +63,7 @@ class Applier {
     std::uint64_t degree = 0;  // At the last counted update, when the record was in the CPU cache.
   };
   struct DecodedRecord {
-    Record record;
+    Record record;  // Of a keyed delete, only the operation is set.
     NodeKey node;
     // The owned endpoint of an upsert_edge that is suppressed or stored elsewhere; `node` is then
     // its key.
@@ -75,7 +75,8 @@ class Applier {
     absl::InlinedVector<std::uint64_t, 16> text_hashes;
     bool is_prefetched = false;
     bool must_prefetch_dictionary_entries = false;
-    absl::InlinedVector<PrefetchTarget, 2> targets;
+    std::size_t target_count = 0;
+    std::array<PrefetchTarget, 4> targets;  // Each half may have a mirror.
   };
 
   // Derives the members that describe the schema from store_.catalog.

@@ -14,6 +14,8 @@ constexpr std::size_t kMaxScanPrefetchBytes = 1024;
 template <typename Visitor>
 void visit_indexes(const PrefetchTarget& target, Visitor visitor) {
   visitor(target.index->get_id_index(), ListIndex::make_id_entry(target.edge).code);
+  // An upsert without a time is most often an update, which leaves the other index unchanged.
+  if (!target.is_removal && !target.edge.has_time()) return;
   if (target.index->get_neighbor_state() != nullptr)
     visitor(target.index->get_neighbor_index(), ListIndex::make_neighbor_entry(target.edge).code);
 }
@@ -34,10 +36,11 @@ void TreeDescent::start_descent(EdgeTree tree) {
   if (branch == nullptr) Arena::prefetch_slab(tree.get_address());  // A write may move the block.
 }
 
-bool TreeDescent::advance_descent(const EdgeKey& key) {
+bool TreeDescent::advance_descent(const EdgeKey& key, bool needs_ranges) {
   if (branch == nullptr) return false;
   if (std::exchange(has_children, true)) {
-    start_descent(prefetch_child(*branch, key));
+    start_descent(needs_ranges ? prefetch_child(*branch, key)
+                               : branch->children[branch->find_child(key)].tree);
   } else {
     prefetch_children(*branch);
   }
@@ -69,7 +72,7 @@ void advance_prefetch(PrefetchTarget& target) {
       target.index = target.list_descent.branch->list_index;
       target.stage = target.index != nullptr ? Stage::kIndexDirectories : Stage::kTree;
       if (target.index != nullptr) prefetch_bytes(target.index, sizeof(ListIndex));
-      target.list_descent.advance_descent(target.edge);
+      target.list_descent.advance_descent(target.edge, !target.is_removal);
       return;
     case Stage::kIndexDirectories:
       visit_indexes(target, [](const HashedPairSet& set, std::int64_t code) {
@@ -83,14 +86,14 @@ void advance_prefetch(PrefetchTarget& target) {
       visit_indexes(target, [](const HashedPairSet& set, std::int64_t code) {
         set.find_slot(code).prefetch_entries();
       });
-      target.index->prefetch_removal_log();
+      if (target.is_removal) target.index->prefetch_removal_log();
       target.stage = target.edge.has_time() ? Stage::kTree : Stage::kEdgeTime;
       return;
     case Stage::kEdgeTime:
       find_edge_time(target);
       [[fallthrough]];
     case Stage::kTree:
-      target.list_descent.advance_descent(target.edge);
+      target.list_descent.advance_descent(target.edge, !target.is_removal);
       target.stage = target.list_descent.branch != nullptr ? Stage::kTree : Stage::kDone;
       return;
     case Stage::kDone:

@@ -15,7 +15,7 @@ namespace epochgraph::graph_internal {
 struct TreeDescent {
   void start_descent(EdgeTree tree);
   // Prefetches the next link. Returns false if there is none.
-  bool advance_descent(const EdgeKey& key);
+  bool advance_descent(const EdgeKey& key, bool needs_ranges);
 
   EdgeBranch* branch = nullptr;
   bool has_children = false;  // The children of `branch` have been prefetched.
@@ -43,6 +43,7 @@ struct PrefetchTarget {
   NodeKey node;
   std::optional<AdjacencyKey> list;
   EdgeKey edge;  // Selects the block of `list`. The list's index may supply its time.
+  bool is_removal = false;
   Stage stage = Stage::kDirectory;
   const ListIndex* index = nullptr;
   TreeDescent list_descent;

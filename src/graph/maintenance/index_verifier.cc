@@ -73,8 +73,23 @@ bool has_valid_row_counts(const TreePath& path, const EdgeBlock& block) {
   return true;
 }
 
+// Overlaps the cache misses of the lookups of the block's rows in `set`.
+void prefetch_entries(const HashedPairSet& set, const EdgeBlock& block,
+                      PairSet::Entry (*make_entry)(const EdgeKey&)) {
+  std::array<std::int64_t, kMaxBlockRowCount> codes;
+  for (std::size_t row = 0; row < block.get_row_count(); ++row)
+    codes[row] = make_entry(block.get_key(row)).code;
+  set.prefetch_slots(std::span(codes).first(block.get_row_count()));
+}
+
 bool has_index_entries(const ListIndex* index, const EdgeBlock& block, const RowLayout& layout,
                        WorkBudget& budget) {
+  // The index of a shorter list stays in the CPU cache from one block to the next.
+  constexpr std::uint64_t kMinPrefetchedRowCount = 1 << 16;
+  if (index != nullptr && index->get_row_count() >= kMinPrefetchedRowCount) {
+    prefetch_entries(index->get_id_index(), block, ListIndex::make_id_entry);
+    prefetch_entries(index->get_neighbor_index(), block, ListIndex::make_neighbor_entry);
+  }
   for (std::size_t row = 0; row < block.get_row_count(); ++row) {
     const EdgeKey key = block.get_key(row);
     if (key.has_time()) {

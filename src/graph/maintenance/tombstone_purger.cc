@@ -7,13 +7,30 @@ constexpr WorkBudget kLookupCost = 50;
 // The index cannot locate a row among very many of the same time. Such a list is left to the sweep.
 constexpr int kMaxUnchangedBlockCount = 128;
 
+// Prefetches the index entries of the next few tombstones. Returns the position after those.
+UndoPosition prefetch_lookups(const Store& store, const ListIndex& index, UndoPosition begin) {
+  constexpr std::ptrdiff_t kBatchSize = 16;
+  absl::InlinedVector<std::int64_t, kBatchSize> codes;
+  UndoPosition end = begin;
+  store.tombstones.visit_next(begin, kBatchSize, [&](const Tombstone& tombstone) {
+    end = tombstone.position + 1;
+    if (tombstone.key.label == index.get_list_key().neighbor_label)
+      codes.push_back(ListIndex::make_neighbor_entry(EdgeKey::make_key(0, tombstone.key)).code);
+  });
+  index.get_neighbor_index().prefetch_slots(codes);
+  return end;
+}
+
 // Returns false if the budget ran out first.
 bool purge_list(Store& store, const ListIndex& index, NodeRecord& record, WorkBudget& budget,
                 BlockPurger purge_block) {
   NeighborState& state = *index.get_neighbor_state();
   AdjacencyList& list = *record.find_list(index.get_list_key());
+  UndoPosition prefetched_end = kBeforeAll;
   while (const Tombstone* tombstone = store.tombstones.find_next(state.purged_end)) {
     if (budget <= 0) return false;
+    if (tombstone->position >= prefetched_end)
+      prefetched_end = prefetch_lookups(store, index, tombstone->position);
     // A sweep may have dropped the tombstone to which `purge_position` belongs.
     if (std::exchange(state.purged_end, tombstone->position) != tombstone->position)
       state.purge_position = kMinEdgeKey;

@@ -8,23 +8,25 @@
 
 namespace epochgraph::graph_internal {
 
-UndoPosition UndoLog::allocate_bytes(std::size_t size) {
-  const UndoPosition mapped_end = (first_chunk_index_ + chunks_.size()) * kChunkBytes;
-  if (end_ + size > mapped_end) {
-    GRAPH_CHECK(size <= kChunkBytes && mapped_end >> kUndoPositionBits == 0,
-                "undo record of {} bytes at position {}", size, mapped_end);
-    end_ = mapped_end;
-    chunks_.push_back(spare_chunk_ != nullptr
-                          ? std::move(spare_chunk_)
-                          : std::move(allocate_pages(1, kChunkBytes, kPageBytes)[0]));
-  }
-  return std::exchange(end_, end_ + size);
+void UndoLog::add_chunk(std::size_t size) {
+  GRAPH_CHECK(size <= kChunkBytes && mapped_end_ >> kUndoPositionBits == 0,
+              "undo record of {} bytes at position {}", size, mapped_end_);
+  end_ = std::exchange(mapped_end_, mapped_end_ + kChunkBytes);
+  chunks_.push_back(spare_chunk_ != nullptr
+                        ? std::move(spare_chunk_)
+                        : std::move(allocate_pages(1, kChunkBytes, kPageBytes)[0]));
+}
+
+inline void UndoLog::write_link(char* address, UndoPosition position, UndoPosition previous) const {
+  const std::uint64_t distance = previous < start_ ? 0 : position - previous;
+  GRAPH_CHECK(distance >> (8 * kLinkBytes) == 0, "undo log retains {} bytes", distance);
+  std::memcpy(address, &distance, kLinkBytes);
 }
 
 UndoPosition UndoLog::append_record(UndoPosition previous, std::string_view payload) {
   const UndoPosition position = allocate_bytes(kLinkBytes + payload.size());
-  set_previous(position, previous);
-  char* address = get_address(position);
+  char* address = chunks_.back().get() + position % kChunkBytes;
+  write_link(address, position, previous);
   std::memcpy(address + kLinkBytes, payload.data(), payload.size());
   __builtin_prefetch(address + 512, 1);
   return position;
@@ -37,9 +39,7 @@ UndoPosition UndoLog::get_previous(UndoPosition position) const {
 }
 
 void UndoLog::set_previous(UndoPosition position, UndoPosition previous) {
-  const std::uint64_t distance = previous < start_ ? 0 : position - previous;
-  GRAPH_CHECK(distance >> (8 * kLinkBytes) == 0, "undo log retains {} bytes", distance);
-  std::memcpy(get_address(position), &distance, kLinkBytes);
+  write_link(get_address(position), position, previous);
 }
 
 void UndoLog::advance_start(UndoPosition position) { start_ = std::max(start_, position); }

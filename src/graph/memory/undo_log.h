@@ -8,6 +8,7 @@
 #include <deque>
 #include <limits>
 #include <string_view>
+#include <utility>
 
 #include "base/work_budget.h"
 #include "graph/memory/pages.h"
@@ -63,13 +64,21 @@ class UndoLog {
   char* get_address(UndoPosition position) const {
     return chunks_[position / kChunkBytes - first_chunk_index_].get() + position % kChunkBytes;
   }
-  UndoPosition allocate_bytes(std::size_t size);
+  UndoPosition allocate_bytes(std::size_t size) {
+    if (end_ + size > mapped_end_) [[unlikely]]
+      add_chunk(size);
+    return std::exchange(end_, end_ + size);
+  }
+  // Moves the end to a new chunk, for a record of `size` bytes.
+  void add_chunk(std::size_t size);
+  void write_link(char* address, UndoPosition position, UndoPosition previous) const;
 
   std::deque<Pages> chunks_;  // No record spans two.
   std::uint64_t first_chunk_index_ = 1;
   Pages spare_chunk_;  // Avoids page faults in the steady state.
   UndoPosition start_ = kChunkBytes;
   UndoPosition end_ = kChunkBytes;
+  UndoPosition mapped_end_ = kChunkBytes;  // Of the last chunk.
 };
 
 }  // namespace epochgraph::graph_internal

@@ -14,7 +14,7 @@ namespace {
 
 constexpr std::size_t kSlotsPerFilterWord = 4;
 constexpr WorkBudget kSlotCost = 15;
-constexpr WorkBudget kOldVersionCost = 30;
+constexpr WorkBudget kOldVersionCost = 10;
 constexpr std::uint64_t kMaxEncodedNumberBytes = 10;
 
 using TextSize = std::uint32_t;  // Precedes the bytes of a string.
@@ -37,16 +37,16 @@ std::size_t get_home_index(std::uint64_t hash, std::size_t capacity) {
 
 }  // namespace
 
-// Refers to these words: NodeKey::low, Version::bits, a stamp, and for a string id NodeKey::high.
-// The stamp is 0 in an empty slot, and otherwise 2 * (the version's first epoch + 1) + is_null.
+// Refers to these words: NodeKey::low, the newest Version, and for a string id NodeKey::high.
 struct ReplicatedColumn::Slot {
+  static Version make_expired_version() { return Version::make_first(0, true, Epoch()); }
+
   bool is_empty() const { return words[2] == 0; }
-  bool is_expired() const { return get_version().is_null && get_epoch() == Epoch(); }
-  Epoch get_epoch() const { return Epoch(words[2] / 2 - 1); }
-  Version get_version() const { return {static_cast<std::int64_t>(words[1]), words[2] % 2 != 0}; }
-  void set_version(const Version& version, Epoch epoch) const {
+  bool is_expired() const { return words[2] == make_expired_version().stamp; }
+  Version get_version() const { return {static_cast<std::int64_t>(words[1]), words[2]}; }
+  void set_version(const Version& version) const {
     words[1] = static_cast<std::uint64_t>(version.bits);
-    words[2] = 2 * (epoch.value + 1) + (version.is_null ? 1 : 0);
+    words[2] = version.stamp;
   }
 
   std::uint64_t* words;
@@ -62,7 +62,7 @@ ReplicatedColumn::ReplicatedColumn(const Catalog& catalog, const ReplicatedPrope
 
 ReplicatedColumn::~ReplicatedColumn() {
   if (type_ != ScalarType::kString) return;
-  for (const auto& [key, version] : old_versions_) free_version(version);
+  for (const VersionLog::Entry& entry : old_versions_.get_entries()) free_version(entry.replaced);
   for (const Shard& shard : shards_) {
     for (std::size_t index = 0; index < shard.capacity; ++index) {
       if (const Slot slot = get_slot(shard, index); !slot.is_empty())
@@ -79,11 +79,10 @@ std::uint64_t ReplicatedColumn::estimate_value_bytes(ScalarType id_type, const S
 }
 
 std::uint64_t ReplicatedColumn::get_memory_bytes() const {
-  // The nodes of a B-tree are about three quarters full.
-  constexpr std::size_t kOldVersionBytes =
-      sizeof(decltype(old_versions_)::value_type) * 4 / 3 + sizeof(Replacement);
+  // A deque has some space between its blocks, and a pointer to each.
+  constexpr std::size_t kOldVersionBytes = sizeof(VersionLog::Entry) * 9 / 8;
   return allocated_bytes_ + (shards_.empty() ? 0 : filter_.size()) * sizeof(std::uint64_t) +
-         shards_.size() * sizeof(Shard) + replacements_.size() * kOldVersionBytes;
+         shards_.size() * sizeof(Shard) + old_versions_.get_entries().size() * kOldVersionBytes;
 }
 
 std::uint64_t ReplicatedColumn::estimate_checkpoint_bytes() const {
@@ -97,7 +96,7 @@ std::uint64_t ReplicatedColumn::estimate_checkpoint_bytes() const {
 
 inline ReplicatedColumn::Slot ReplicatedColumn::get_slot(const Shard& shard,
                                                          std::size_t index) const {
-  return {&shard.words[index * count_slot_words(id_type_)]};
+  return {shard.words.get() + index * count_slot_words(id_type_)};
 }
 
 inline NodeKey ReplicatedColumn::get_key(const Slot& slot) const {
@@ -158,35 +157,22 @@ void ReplicatedColumn::rebuild_shard(Shard& shard, WorkBudget& budget) {
     const Slot slot = get_slot(old, index);
     if (!is_kept(slot)) continue;
     const NodeKey key = get_key(slot);
-    insert_slot(shard, key, compute_hash(key.low))
-        .set_version(slot.get_version(), slot.get_epoch());
+    insert_slot(shard, key, compute_hash(key.low)).set_version(slot.get_version());
   }
 }
 
 void ReplicatedColumn::expire_slot(Shard& shard, const Slot& slot, WorkBudget& budget) {
-  slot.set_version({}, Epoch());
+  slot.set_version(Slot::make_expired_version());
   --key_count_;
   if (++shard.expired_count > shard.used_count / 4) rebuild_shard(shard, budget);
 }
 
-const ReplicatedColumn::Version* ReplicatedColumn::find_old_version(const NodeKey& key,
-                                                                    Epoch epoch) const {
-  const auto successor = old_versions_.upper_bound({key, epoch});
-  if (successor == old_versions_.begin()) return nullptr;
-  const auto& [version_key, version] = *std::prev(successor);
-  return version_key.first == key ? &version : nullptr;
+inline Version ReplicatedColumn::find_version(const Slot& slot, Epoch epoch) const {
+  return slot.is_empty() ? Version() : old_versions_.find_version(slot.get_version(), epoch);
 }
 
-inline ReplicatedColumn::Version ReplicatedColumn::find_version(const Slot& slot,
-                                                                Epoch epoch) const {
-  if (slot.is_empty()) return {};
-  if (slot.get_epoch() <= epoch) return slot.get_version();
-  const Version* version = find_old_version(get_key(slot), epoch);
-  return version != nullptr ? *version : Version();
-}
-
-ReplicatedColumn::Version ReplicatedColumn::create_version(const Scalar& value) {
-  if (value.is_null() || type_ != ScalarType::kString) return {value.bits, value.is_null()};
+std::int64_t ReplicatedColumn::store_value(const Scalar& value) {
+  if (value.is_null() || type_ != ScalarType::kString) return value.bits;
   const auto size = static_cast<TextSize>(value.text.size());
   auto* bytes = new char[sizeof(size) + size];
   std::memcpy(bytes, &size, sizeof(size));
@@ -194,11 +180,11 @@ ReplicatedColumn::Version ReplicatedColumn::create_version(const Scalar& value) 
   allocated_bytes_ += sizeof(size) + size;
   text_bytes_ += size;
   max_text_bytes_ = std::max<std::uint64_t>(max_text_bytes_, size);
-  return {reinterpret_cast<std::intptr_t>(bytes), false};
+  return reinterpret_cast<std::intptr_t>(bytes);
 }
 
 void ReplicatedColumn::free_version(const Version& version) {
-  if (version.is_null || type_ != ScalarType::kString) return;
+  if (version.is_null() || type_ != ScalarType::kString) return;
   const std::size_t size = decode_version(version).text.size();
   allocated_bytes_ -= sizeof(TextSize) + size;
   text_bytes_ -= size;
@@ -206,7 +192,7 @@ void ReplicatedColumn::free_version(const Version& version) {
 }
 
 inline Scalar ReplicatedColumn::decode_version(const Version& version) const {
-  if (version.is_null) return {};
+  if (version.is_null()) return {};
   if (type_ != ScalarType::kString) return {type_, version.bits, {}};
   const auto* bytes = reinterpret_cast<const char*>(version.bits);
   TextSize size = 0;
@@ -222,12 +208,18 @@ Scalar ReplicatedColumn::get_value(const NodeKey& key, Epoch epoch) const {
 
 void ReplicatedColumn::prefetch_values(std::span<const std::uint64_t> key_lows) const {
   constexpr std::size_t kProbeBytes = 96;  // Covers most probe sequences.
+  // For a few keys, waiting for the filter costs more than fetching the slots of absent ones.
+  constexpr std::size_t kMaxUnfilteredKeyCount = 8;
+  constexpr std::size_t kMaxCachedCapacity = 1 << 16;
+  const bool skips_filter =
+      key_lows.size() <= kMaxUnfilteredKeyCount && total_capacity_ > kMaxCachedCapacity;
   // The first pass has no branch on a filter word, so that their cache misses overlap.
   for (const std::uint64_t key_low : key_lows)
     prefetch_bytes(&filter_[scale_hash(compute_hash(key_low), filter_.size())], 1);
   for (const std::uint64_t key_low : key_lows) {
     const std::uint64_t hash = compute_hash(key_low);
-    if (!has_filter_bits(filter_[scale_hash(hash, filter_.size())], hash)) continue;
+    if (!skips_filter && !has_filter_bits(filter_[scale_hash(hash, filter_.size())], hash))
+      continue;
     const Shard& shard = shards_[get_shard_index(hash)];
     prefetch_bytes(get_slot(shard, get_home_index(hash, shard.capacity)).words, kProbeBytes);
   }
@@ -240,7 +232,7 @@ void ReplicatedColumn::read_shard(std::size_t shard_index, Epoch epoch,
   for (std::size_t index = 0; index < shard.capacity; ++index) {
     const Slot slot = get_slot(shard, index);
     const Version version = find_version(slot, epoch);
-    if (!version.is_null) entries.push_back({get_key(slot), decode_version(version)});
+    if (!version.is_null()) entries.push_back({get_key(slot), decode_version(version)});
   }
 }
 
@@ -254,33 +246,36 @@ void ReplicatedColumn::set_value(const NodeKey& key, const Scalar& value, Epoch 
   if (std::size_t{shard.used_count} * 8 + 8 > std::size_t{shard.capacity} * 7)
     rebuild_shard(shard, budget);
   const Slot slot = find_slot(shard, key, hash);
-  if (slot.is_empty()) {
-    insert_slot(shard, key, hash);
+  const Version old_version = slot.get_version();
+  if (slot.is_empty() || slot.is_expired()) {
+    slot.is_empty() ? void(insert_slot(shard, key, hash)) : void(--shard.expired_count);
     ++key_count_;
-  } else if (slot.is_expired()) {
-    --shard.expired_count;
-    ++key_count_;
-  } else if (slot.get_epoch() == epoch) {
-    free_version(slot.get_version());
-    if (value.is_null() && find_old_version(key, epoch) == nullptr)
-      return expire_slot(shard, slot, budget);
+    slot.set_version(Version::make_first(store_value(value), value.is_null(), epoch));
+  } else if (old_versions_.begins_at(old_version, epoch)) {
+    free_version(old_version);
+    if (value.is_null() && !old_version.is_logged()) return expire_slot(shard, slot, budget);
+    slot.set_version(
+        old_versions_.overwrite_version(old_version, store_value(value), value.is_null()));
   } else {
     charge_work(budget, kOldVersionCost);
-    replacements_.push_back({{key, slot.get_epoch()}, epoch});
-    old_versions_.emplace(replacements_.back().replaced, slot.get_version());
+    slot.set_version(old_versions_.replace_version(key, old_version, store_value(value),
+                                                   value.is_null(), epoch));
   }
-  slot.set_version(create_version(value), epoch);
 }
 
 void ReplicatedColumn::free_oldest_version(WorkBudget& budget) {
-  charge_work(budget, kSlotCost + kOldVersionCost);
-  const auto [replaced, epoch] = replacements_.front();
-  replacements_.pop_front();
-  free_version(old_versions_.extract(replaced).mapped());
-  const std::uint64_t hash = compute_hash(replaced.first.low);
+  charge_work(budget, kOldVersionCost);
+  const VersionLog::Entry entry = old_versions_.get_entries().front();
+  const std::uint64_t index = old_versions_.get_first_index();
+  old_versions_.remove_first_entry();
+  free_version(entry.replaced);
+  if (!entry.is_successor_null) return;
+  charge_work(budget, kSlotCost);
+  const std::uint64_t hash = compute_hash(entry.key_low);
   Shard& shard = shards_[get_shard_index(hash)];
-  const Slot slot = find_slot(shard, replaced.first, hash);
-  if (slot.get_epoch() == epoch && slot.get_version().is_null) expire_slot(shard, slot, budget);
+  const Slot slot = find_slot(shard, {entry.key_low, entry.key_high, label_}, hash);
+  const Version newest = slot.get_version();
+  if (newest.is_logged() && newest.get_log_index() == index) expire_slot(shard, slot, budget);
 }
 
 }  // namespace epochgraph::graph_internal

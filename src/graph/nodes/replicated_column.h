@@ -5,16 +5,14 @@
 // Ownership: a returned string stays valid until the horizon passes the epoch of the read.
 #pragma once
 
-#include <absl/container/btree_map.h>
-
 #include <cstdint>
-#include <deque>
 #include <memory>
 #include <span>
 #include <utility>
 #include <vector>
 
 #include "base/work_budget.h"
+#include "graph/nodes/version_log.h"
 #include "model/catalog.h"
 
 namespace epochgraph::graph_internal {
@@ -49,7 +47,8 @@ class ReplicatedColumn {
   void set_value(const NodeKey& key, const Scalar& value, Epoch epoch, WorkBudget& budget);
 
   bool has_expired_version(Epoch horizon) const {
-    return !replacements_.empty() && replacements_.front().epoch <= horizon;
+    return !old_versions_.get_entries().empty() &&
+           old_versions_.get_entries().front().epoch <= horizon;
   }
   // Requires has_expired_version.
   void free_oldest_version(WorkBudget& budget);
@@ -60,10 +59,6 @@ class ReplicatedColumn {
   std::uint64_t estimate_checkpoint_bytes() const;
 
  private:
-  struct Version {
-    std::int64_t bits = 0;  // Of a number, or the address of a string.
-    bool is_null = true;
-  };
   struct Slot;
   // `words` has `capacity` slots with linear probing.
   struct Shard {
@@ -71,12 +66,6 @@ class ReplicatedColumn {
     std::uint32_t capacity = 0;
     std::uint32_t used_count = 0;
     std::uint32_t expired_count = 0;
-  };
-  // A node, and the first epoch of one of its versions.
-  using VersionKey = std::pair<NodeKey, Epoch>;
-  struct Replacement {
-    VersionKey replaced;
-    Epoch epoch;
   };
 
   std::uint64_t compute_hash(std::uint64_t key_low) const { return mix_bits(key_low ^ seed_); }
@@ -92,10 +81,9 @@ class ReplicatedColumn {
   void resize_filter();
   // `slot` is null at all retained epochs, and has no old version.
   void expire_slot(Shard& shard, const Slot& slot, WorkBudget& budget);
-  // The newest old version of `key` that began at or before `epoch`, or null.
-  const Version* find_old_version(const NodeKey& key, Epoch epoch) const;
   Version find_version(const Slot& slot, Epoch epoch) const;
-  Version create_version(const Scalar& value);
+  // Returns Version::bits, for which it copies a string.
+  std::int64_t store_value(const Scalar& value);
   void free_version(const Version& version);
   Scalar decode_version(const Version& version) const;
 
@@ -107,12 +95,11 @@ class ReplicatedColumn {
   // One allocation, so that the lookup of an absent key reads a single word.
   std::vector<std::uint64_t> filter_{0};
   std::size_t total_capacity_ = 0;
-  absl::btree_map<VersionKey, Version> old_versions_;
-  std::deque<Replacement> replacements_;  // One for each of `old_versions_`, in epoch order.
-  std::uint64_t allocated_bytes_ = 0;     // Of shards and strings.
-  std::uint64_t key_count_ = 0;           // Slots that are neither empty nor expired.
-  std::uint64_t text_bytes_ = 0;          // Of the strings of all versions.
-  std::uint64_t max_text_bytes_ = 0;      // Of the longest string so far.
+  VersionLog old_versions_;
+  std::uint64_t allocated_bytes_ = 0;  // Of shards and strings.
+  std::uint64_t key_count_ = 0;        // Slots that are neither empty nor expired.
+  std::uint64_t text_bytes_ = 0;       // Of the strings of all versions.
+  std::uint64_t max_text_bytes_ = 0;   // Of the longest string so far.
 };
 
 }  // namespace epochgraph::graph_internal

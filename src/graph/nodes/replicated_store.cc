@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "model/edge_copy.h"
+#include "model/keyed_delete.h"
 #include "model/slicer.h"
 
 namespace epochgraph::graph_internal {
@@ -14,11 +15,13 @@ constexpr WorkBudget kMaxLatchedWork = 3'000;
 // of a large epoch does not delay one later epoch.
 constexpr std::uint64_t kFreedVersionsPerEpoch = 2'048;
 
-// Skips the decoding of edge operations.
-bool read_change(ReplicatedEpoch& next, Record& record) {
-  const std::string_view bytes = next.records.read_string();
+constexpr int kPrefetchedRecordCount = 16;
+
+// Returns true if the next of `records` is a change. Skips the decoding of edge operations.
+bool read_change(ByteReader& records, const ReplicatedEpoch& next, Record& record) {
+  const std::string_view bytes = records.read_string();
   record.operation = peek_operation(bytes);
-  if (record.is_edge_operation() || is_edge_copy(bytes)) return false;
+  if (record.is_edge_operation() || is_edge_copy(bytes) || is_keyed_delete(bytes)) return false;
   GRAPH_CHECK(decode_record(bytes, record), "malformed record in epoch {}", next.epoch);
   return changes_replicated_values(record, *next.catalog);
 }
@@ -150,10 +153,15 @@ bool ReplicatedStore::apply_slice(ReplicatedEpoch& next, WorkBudget& budget) {
       update_periods();
     }
   }
-  for (Record record; !next.records.is_at_end();) {
+  Record record;
+  for (int prefetched_count = 0; !next.records.is_at_end(); --prefetched_count) {
     if (budget <= 0) return false;
     charge_work(budget, 1);
-    if (!read_change(next, record) || next.change_count++ < change_count_) continue;
+    if (!read_change(next.records, next, record) || next.change_count++ < change_count_) continue;
+    if (prefetched_count < 0) {
+      prefetch_upserts(next);
+      prefetched_count = kPrefetchedRecordCount;
+    }
     exclude_readers();
     apply_change(record, next.timestamp, budget);
     ++change_count_;
@@ -175,6 +183,24 @@ bool ReplicatedStore::apply_slice(ReplicatedEpoch& next, WorkBudget& budget) {
   }
   applied_epoch_ = open_epoch_;
   return true;
+}
+
+void ReplicatedStore::prefetch_upserts(const ReplicatedEpoch& next) const {
+  // Hashing a longer id twice would cost more than the cache misses.
+  constexpr std::size_t kMaxIdBytes = 64;
+  ByteReader records = next.records;
+  Record record;
+  for (int count = 0; count < kPrefetchedRecordCount && !records.is_at_end(); ++count) {
+    if (!read_change(records, next, record) || record.operation != Operation::kUpsertNode ||
+        record.node.id.text.size() > kMaxIdBytes) {
+      continue;
+    }
+    const NodeKey key = catalog_->make_key(record.node.label, record.node.id);
+    for (const PropertyUpdate& update : record.properties) {
+      if (const ReplicatedColumn* column = find_column({key.label, update.property}, open_epoch_))
+        column->prefetch_values({&key.low, 1});
+    }
+  }
 }
 
 void ReplicatedStore::update_periods() {

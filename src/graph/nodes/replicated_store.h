@@ -87,6 +87,8 @@ class ReplicatedStore {
   ReplicatedColumn& ensure_column(const ReplicatedProperty& property);
   // apply_step for the duration of one hold of the latch.
   bool apply_slice(ReplicatedEpoch& next, WorkBudget& budget);
+  // Prefetches the slots of the next few records of `next`.
+  void prefetch_upserts(const ReplicatedEpoch& next) const;
   void update_periods();
   void apply_change(const Record& record, TimestampMs timestamp, WorkBudget& budget);
   void apply_upsert(const Record& record, TimestampMs timestamp, WorkBudget& budget);

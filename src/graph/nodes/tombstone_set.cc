@@ -81,12 +81,20 @@ void TombstoneSet::add_tombstone(const NodeKey& key, UndoPosition position) {
 }
 
 const Tombstone* TombstoneSet::find_next(UndoPosition begin) const {
+  const Tombstone* next = nullptr;
+  visit_next(begin, 1, [&](const Tombstone& tombstone) { next = &tombstone; });
+  return next;
+}
+
+void TombstoneSet::visit_next(UndoPosition begin, std::ptrdiff_t max_count,
+                              absl::FunctionRef<void(const Tombstone&)> visitor) const {
   for (const Generation* generation : {&swept_, &pending_}) {
     const std::deque<Tombstone>& sequence = generation->sequence;
-    if (!sequence.empty() && sequence.back().position >= begin)
-      return &*std::ranges::lower_bound(sequence, begin, {}, &Tombstone::position);
+    if (sequence.empty() || sequence.back().position < begin) continue;
+    const auto first = std::ranges::lower_bound(sequence, begin, {}, &Tombstone::position);
+    std::for_each_n(first, std::min(max_count, sequence.end() - first), visitor);
+    return;
   }
-  return nullptr;
 }
 
 RowSelection TombstoneSet::select_possibly_dead_rows(const EdgeBlock& block,

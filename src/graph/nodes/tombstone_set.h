@@ -6,6 +6,7 @@
 
 #include <absl/container/btree_map.h>
 #include <absl/container/btree_set.h>
+#include <absl/functional/function_ref.h>
 
 #include <bitset>
 #include <deque>
@@ -54,6 +55,9 @@ class TombstoneSet {
   }
   // The first tombstone at or after `begin`, or null. Valid until a tombstone is added or dropped.
   const Tombstone* find_next(UndoPosition begin) const;
+  // Visits up to `max_count` consecutive tombstones from find_next(begin) on.
+  void visit_next(UndoPosition begin, std::ptrdiff_t max_count,
+                  absl::FunctionRef<void(const Tombstone&)> visitor) const;
   // False if no row with a neighbor of `label` is dead.
   bool has_label(LabelId label) const { return labels_[label.value] || !ranges.is_empty(); }
   // False only if no tombstone has this NodeKey::low.
