@@ -21,7 +21,7 @@ enum class WorkerQueue : std::uint8_t {
   kCompute,     // Several threads, any order: CPU work such as parsing a request's events.
   kQuery,       // Two threads, any order: long compilations and evaluations, apart from ingestion.
   kLargeInput,  // Like kCompute, for bulk loads, so that they do not delay the applying of epochs.
-  kReplica,     // Like kCompute, for the steps of replicas: epochs, maintenance, checkpoints, hashes.
+  kReplica,  // Like kCompute, for the steps of replicas: epochs, maintenance, checkpoints, hashes.
 };
 
 // The queue for work on `byte_count` bytes of events. A live stream's batches are smaller.
