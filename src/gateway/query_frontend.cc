@@ -91,6 +91,9 @@ void QueryFrontend::collect_metrics(MetricSamples& samples, bool has_clients) co
   MetricWriter writer(samples);
   parts.metrics.write_metrics(writer);
   parts.coordinator.write_metrics(writer);
+  writer.add_counter("query_witness_requests_total",
+                     "Requests for another server's clock, which prove the ages of answers.",
+                     parts.freshness.get_witness_request_count());
   writer.add_gauge("query_concurrency_limit", "Queries that may execute at once.",
                    has_clients ? parts.concurrency_limit.get_limit() : 0);
   writer.add_gauge("query_hedge_delay_seconds", "Wait before a read is hedged.",

@@ -74,6 +74,7 @@ class FreshnessMonitor {
   // The age that a query without options would be told.
   std::optional<std::int64_t> find_closed_age_ms(MonotonicTime now) const;
   bool has_recent_witness() const { return pause_detector_.has_recent_reply(); }
+  std::uint64_t get_witness_request_count() const { return pause_detector_.get_request_count(); }
 
  private:
   std::optional<std::int64_t> cross_check_age(std::int64_t age_ms, TimestampMs aged_time,

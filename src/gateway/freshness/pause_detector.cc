@@ -132,7 +132,8 @@ void PauseDetector::select_witnesses() {
     return std::ranges::find(witnesses_, entry.first) == witnesses_.end();
   });
   next_sample_time_ = {};
-  if (!is_round_running_ && requested_round_ > verified_round_) start_round();
+  // The new witnesses have not received the rounds that queries wait for.
+  if (requested_round_ > verified_round_) request_round();
 }
 
 bool PauseDetector::are_independent(ServerId first, ServerId second) const {
@@ -141,9 +142,14 @@ bool PauseDetector::are_independent(ServerId first, ServerId second) const {
 
 std::uint64_t PauseDetector::request_round() {
   requested_round_ = sent_round_ + 1;
-  if (!witnesses_.empty() && !std::exchange(is_round_running_, true)) {
+  if (witnesses_.empty()) return requested_round_;
+  pacer_.record_query(context_.loop.get_iteration_time());
+  if (!std::exchange(is_start_deferred_, true)) {
     // Deferred, so that the queries of one iteration share a round.
-    context_.loop.defer_task([this] { start_round(); });
+    context_.loop.defer_task([this] {
+      is_start_deferred_ = false;
+      start_round_if_due();
+    });
   }
   return requested_round_;
 }
@@ -154,10 +160,23 @@ bool PauseDetector::has_recent_reply() const {
       offsets_, [&](const auto& entry) { return entry.second.update_time >= min_time; });
 }
 
-void PauseDetector::start_round() {
-  context_.loop.cancel_timer(retry_timer_);
-  is_round_running_ = !witnesses_.empty();
-  if (!is_round_running_) return;
+void PauseDetector::start_round_if_due() {
+  // While isolated, the retries of the watched round ask all witnesses.
+  if (!pacer_.has_queries() || witnesses_.empty() || is_isolated_) return;
+  const MonotonicTime start_time = pacer_.get_start_time(watched_round_ != 0);
+  const MonotonicTime now = context_.loop.get_time();
+  if (start_time != start_timer_time_ || start_time <= now) {
+    context_.loop.cancel_timer(start_timer_);
+    start_timer_time_ = MonotonicTime::max();
+  }
+  if (start_time > now) {
+    if (std::exchange(start_timer_time_, start_time) == start_time) return;
+    start_timer_ = context_.loop.start_timer(start_time - now, [this] {
+      start_timer_time_ = MonotonicTime::max();
+      start_round_if_due();
+    });
+    return;
+  }
   const auto second = std::ranges::find_if(
       witnesses_, [&](ServerId server) { return are_independent(witnesses_[0], server); });
   if (second == witnesses_.end() || is_second_witness_silent_) {
@@ -165,6 +184,10 @@ void PauseDetector::start_round() {
   } else {
     send_requests(std::array{witnesses_[0], *second});
   }
+}
+
+void PauseDetector::watch_last_round() {
+  watched_round_ = sent_round_;
   retry_count_ = 0;
   silence_ = std::clamp(kRetryRoundTrips * round_trip_time_, kMinRetryDelay, kMaxRetryDelay);
   retry_timer_ = context_.loop.start_timer(silence_, [this] { retry_round(); });
@@ -173,7 +196,11 @@ void PauseDetector::start_round() {
 void PauseDetector::send_requests(std::span<const ServerId> servers) {
   const UptimeRequest request{requester_id_, ++sent_round_,
                               context_.loop.get_time().time_since_epoch()};
+  if (pacer_.has_queries()) needed_round_ = sent_round_;
+  pacer_.record_round();
+  request_count_ += servers.size();
   for (const ServerId server : servers) context_.messenger.send_message(server, request);
+  if (watched_round_ == 0 && needed_round_ > verified_round_) watch_last_round();
 }
 
 void PauseDetector::retry_round() {
@@ -232,9 +259,12 @@ std::optional<std::uint64_t> PauseDetector::find_independent_round(ServerId witn
 void PauseDetector::verify_round(std::uint64_t round) {
   verified_round_ = round;
   is_isolated_ = false;
-  is_round_running_ = false;
-  context_.loop.cancel_timer(retry_timer_);
-  if (requested_round_ > verified_round_) start_round();
+  if (round >= watched_round_) {
+    watched_round_ = 0;
+    context_.loop.cancel_timer(retry_timer_);
+    if (needed_round_ > round) watch_last_round();
+  }
+  start_round_if_due();
   listener_();
 }
 

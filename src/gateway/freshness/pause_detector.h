@@ -4,7 +4,8 @@
 // the detector compares the clock with those of *witnesses*, servers on other hosts, and adds the
 // lost time to the tracker's ages. An age is proven once two independent witnesses have answered a
 // request that was sent after the query arrived: one of them may have stood still too. While no
-// second one answers, one suffices. Threads: the event loop's.
+// second one answers, one suffices. Rounds of requests may overlap, and one at a time is watched
+// for a timeout. Threads: the event loop's.
 #pragma once
 
 #include <absl/container/flat_hash_map.h>
@@ -14,6 +15,7 @@
 #include <string>
 #include <vector>
 
+#include "gateway/freshness/round_pacer.h"
 #include "gateway/view/cluster_view.h"
 #include "rpc/uptime_messages.h"
 
@@ -37,6 +39,7 @@ class PauseDetector {
   bool is_isolated() const { return is_isolated_; }
   // Whether a witness has answered one of the last samples. Unlike is_isolated, it needs no query.
   bool has_recent_reply() const;
+  std::uint64_t get_request_count() const { return request_count_; }
 
  private:
   // Bounds on a witness's uptime minus this server's time.
@@ -50,7 +53,9 @@ class PauseDetector {
 
   void select_witnesses();
   bool are_independent(ServerId first, ServerId second) const;
-  void start_round();
+  // Starts the round of the waiting queries if it is due, and otherwise sets its timer.
+  void start_round_if_due();
+  void watch_last_round();
   void send_requests(std::span<const ServerId> servers);
   void retry_round();
   void handle_reply(ServerId sender, const UptimeReply& reply);
@@ -76,13 +81,19 @@ class PauseDetector {
 
   std::uint64_t requested_round_ = 0;
   std::uint64_t sent_round_ = 0;
+  std::uint64_t needed_round_ = 0;  // The newest sent round that was the first for some query.
   std::uint64_t answered_round_ = 0;  // By any witness.
   std::uint64_t verified_round_ = 0;
   bool is_second_witness_silent_ = false;
-  bool is_round_running_ = false;
+  RoundPacer pacer_;
+  bool is_start_deferred_ = false;
+  TimerId start_timer_;
+  MonotonicTime start_timer_time_ = MonotonicTime::max();
+  std::uint64_t request_count_ = 0;
+  std::uint64_t watched_round_ = 0;  // 0 once needed_round_ is verified.
   TimerId retry_timer_;
   Duration round_trip_time_{};  // A moving average.
-  // The sum of the running round's retry delays, so a stall of this process does not count.
+  // The sum of the watched round's retry delays, so a stall of this process does not count.
   Duration silence_{};
   int retry_count_ = 0;
   bool is_isolated_ = false;

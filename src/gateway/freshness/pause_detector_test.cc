@@ -1,7 +1,8 @@
-// Which servers a gateway needs to confirm an age.
+// Which servers a gateway needs to confirm an age, and how often it asks them.
 #include <gtest/gtest.h>
 
 #include "gateway/fake_cluster.h"
+#include "gateway/freshness/freshness_monitor.h"
 
 namespace epochgraph {
 namespace {
@@ -46,6 +47,55 @@ TEST_F(WitnessSelectionTest, ReplicaOnAnotherHostIsPreferredToSpares) {
   // The cluster now depends on that host, so this one cannot confirm an age by itself.
   cluster.get_loop(ServerId(53)).pause_tasks();
   EXPECT_FALSE(is_bounded_query_answered());
+}
+
+class WitnessRoundTest : public testing::Test {
+ protected:
+  void set_latency(Duration latency) {
+    NetworkConditions& link = cluster.simulator.network.conditions;
+    link.min_latency = link.max_latency = latency;
+    cluster.run_for(2s);
+  }
+
+  // Sends 2,000 queries with gaps from `min_gap` to `max_gap`, and returns the longest latency.
+  Duration run_queries(Duration min_gap, Duration max_gap) {
+    std::deque<Outcome<QueryResponse>> outcomes(kQueryCount);
+    for (Outcome<QueryResponse>& outcome : outcomes) {
+      gateway.get_frontend().execute_queries({{{"RETURN 1"}}, {.max_staleness = 2s}},
+                                             outcome.make_callback(cluster));
+      cluster.run_for(random.draw_duration(min_gap, max_gap));
+    }
+    Duration max_latency{};
+    for (Outcome<QueryResponse>& outcome : outcomes) {
+      EXPECT_TRUE(outcome.wait_for_result(cluster));
+      max_latency = std::max(max_latency, outcome.elapsed);
+    }
+    return max_latency;
+  }
+
+  static constexpr int kQueryCount = 2'000;
+  FakeCluster cluster;
+  Gateway& gateway = cluster.start_gateway();
+  Random random{1};
+};
+
+TEST_F(WitnessRoundTest, ConcurrentQueriesShareRounds) {
+  set_latency(100us);
+  const std::uint64_t initial_count = gateway.get_freshness().get_witness_request_count();
+  EXPECT_LT(run_queries(1us, 250us), RoundPacer::kMaxDelay + 300us);
+  const std::uint64_t message_count =
+      2 * (gateway.get_freshness().get_witness_request_count() - initial_count);
+  EXPECT_LT(message_count, kQueryCount / 2);
+}
+
+TEST_F(WitnessRoundTest, SingleQueryWaitsOnlyForOneRoundTrip) {
+  set_latency(100us);
+  EXPECT_LT(run_queries(300us, 400us), 300us);
+}
+
+TEST_F(WitnessRoundTest, QueryDoesNotWaitForTheReplyToAnEarlierRound) {
+  set_latency(3ms);
+  EXPECT_LT(run_queries(1us, 1ms), 6ms + RoundPacer::kMaxDelay + 100us);
 }
 
 }  // namespace
