@@ -62,7 +62,7 @@ Status ClientDistributor::listen_for_http(const std::string& address) {
 
 Status ClientDistributor::listen_for_bolt(const std::string& address) {
   return acceptor_.listen_on(address, kBoltAuthenticationTimeout, [this](FileDescriptor socket) {
-    pass_socket(bolt_connection_count_++ % servers_.size(), &ClientServers::bolt,
+    pass_socket(balancer_.select_worker(), &ClientServers::bolt,
                 std::move(socket));
   });
 }
@@ -115,7 +115,7 @@ void ClientDistributor::sample_loads() {
         const std::chrono::duration<double> elapsed = sample.time - previous.time;
         const bool is_saturated = sample.idle_time - previous.idle_time < kMinIdleShare * elapsed;
         loads_.push_back({is_saturated ? 1 : (sample.cpu_time - previous.cpu_time) / elapsed,
-                          servers.http.count_active_connections()});
+                          servers.http.count_active_connections() + servers.bolt.count_active_connections()});
       },
       [this] {
         const std::size_t previous_count = balancer_.get_active_count();
@@ -138,17 +138,26 @@ void ClientDistributor::move_connections(const ConnectionMove& move) {
   ClientServers& source = *servers_[move.source_index];
   ClientServers& target = *servers_[move.target_index];
   source.loop.post_task([&source, &target, count = move.connection_count] {
-    source.http.transfer_connections(count, [&target](DetachedHttpConnection connection) {
-      target.loop.post_task([&target, connection = std::move(connection)]() mutable {
-        target.http.adopt_connection(std::move(connection));
-      });
-    });
+    const auto make_handler = [&target](auto& server) {
+      return [&target, &server](auto connection) {
+        target.loop.post_task([&server, connection = std::move(connection)]() mutable {
+          server.adopt_connection(std::move(connection));
+        });
+      };
+    };
+    // In proportion, because the connections of one protocol may be much busier.
+    const std::size_t bolt_count = source.bolt.count_active_connections();
+    const std::size_t total_count =
+        std::max<std::size_t>(bolt_count + source.http.count_active_connections(), 1);
+    const std::size_t moved_bolt_count = (count * bolt_count + total_count / 2) / total_count;
+    source.bolt.transfer_connections(moved_bolt_count, make_handler(target.bolt));
+    source.http.transfer_connections(count - moved_bolt_count, make_handler(target.http));
   });
 }
 
 void ClientDistributor::collect_metrics(MetricSamples& samples) const {
   MetricWriter(samples).add_gauge("http_active_loops",
-                                  "Event loops over which HTTP connections are spread.",
+                                  "Event loops over which client connections are spread.",
                                   balancer_.get_active_count());
 }
 

@@ -1,6 +1,6 @@
 // Accepts a gateway's client connections and distributes them over the loops that serve clients:
-// the workers, or the main loop of a server without workers. HTTP connections move between them
-// as WorkerBalancer decides. Bolt connections cannot move, so they go to all loops in turn.
+// the workers, or the main loop of a server without workers. Connections move between them as
+// WorkerBalancer decides.
 // Threads: the main loop's.
 #pragma once
 
@@ -60,7 +60,6 @@ class ClientDistributor {
   ClientAcceptor acceptor_;
   WorkerBalancer balancer_;
   absl::AnyInvocable<void(std::size_t)> active_count_handler_;
-  std::size_t bolt_connection_count_ = 0;
   bool is_drained_ = false;
   // While sample_loads visits the workers, the visited one owns these two.
   std::vector<CpuSample> cpu_samples_;

@@ -1,4 +1,4 @@
-// Decides how many workers serve HTTP clients and reads, and which connections move between them. A
+// Decides how many workers serve clients and reads, and which connections move between them. A
 // few busy workers send fewer and fuller messages than many idle ones, so only the first few are
 // active, and their number follows the load. It performs no I/O. See journal/design/workers.md.
 #pragma once

@@ -4,6 +4,8 @@ import contextlib
 import signal
 import socket
 import struct
+import threading
+from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
@@ -183,3 +185,40 @@ def test_stalled_connections_are_closed_when_all_exceed_the_limit(cluster):
         assert idle.send_request(RESET)[1] == SUCCESS
         with pytest.raises(ConnectionError):
             stalled[0].send_request(DISCARD, {"n": -1})
+
+
+def run_pipelined_queries(cluster: Cluster, is_stopping: threading.Event) -> None:
+    """Checks that every reply arrives, in order."""
+    query = "RETURN $index + size([x IN range(1, 5000) WHERE x < 0])"
+    requests = b"".join(
+        pack_message(RUN, query, {"index": index}, {}) + pack_message(PULL, {"n": -1})
+        for index in range(8)
+    )
+    with BoltConnection(cluster) as connection:
+        while not is_stopping.is_set():
+            connection.socket.sendall(requests)
+            for index in range(8):
+                header, record, summary = (connection.receive_message() for _ in range(3))
+                assert (header[1], record[-1], summary[1]) == (SUCCESS, index, SUCCESS)
+
+
+def test_connections_move_to_more_workers_under_load(start_cluster) -> None:
+    cluster = start_cluster(partitions=1, replicas=1, settings={"worker_threads": 3})
+    client = cluster.create_client()
+    long_query = "UNWIND range(1, 1000) AS x UNWIND range(1, 2000) AS y RETURN sum(x * y)"
+
+    def has_load_moved_connections() -> bool:
+        # Connections that open while several workers are active need not move.
+        wait_until(lambda: client.fetch_metric("http_active_loops", "local") == [1], "one worker")
+        is_stopping = threading.Event()
+        with ThreadPoolExecutor(6) as executor:
+            results = executor.map(run_pipelined_queries, [cluster] * 6, [is_stopping] * 6)
+            try:
+                for _ in range(3):
+                    client.fetch_rows(long_query, timeout_ms=60_000)
+            finally:
+                is_stopping.set()
+            list(results)
+        return client.fetch_metric("bolt_moved_connections_total", "local")[0] >= 3
+
+    wait_until(has_load_moved_connections, "moved connections")

@@ -15,6 +15,7 @@ constexpr std::int64_t kMaxFullTransactionCount = 2;
 constexpr std::size_t kMaxUnchargedInputBytes = 32 << 10;
 // The input of all connections always has room for this many messages of bolt_max_message_bytes.
 constexpr std::int64_t kMinFullMessageCount = 4;
+constexpr Duration kActivityWindow = 1s;
 
 }  // namespace
 
@@ -29,7 +30,6 @@ class BoltServer::Connection final : private StreamHandler, private bolt::Transp
     stream_->set_handler(*this);
     stream_->set_read_size_limited(true);
     stream_->limit_retained_buffers();
-    stream_->allow_eviction(server_.unauthenticated_sockets_);
     server_.connection_count_.add_amount(1);
   }
   ~Connection() override {
@@ -66,7 +66,35 @@ class BoltServer::Connection final : private StreamHandler, private bolt::Transp
     close_if_finished();
   }
 
+  bool is_active() const {
+    return session_->is_authenticated() && !is_draining_ && !is_closing_ &&
+           server_.loop_.get_iteration_time() - activity_time_ < kActivityWindow;
+  }
+  void begin_transfer(const BoltTransferHandler& handler) {
+    transfer_handler_ = handler;
+    session_->request_transfer();
+    schedule_transfer();
+  }
+  // Returns false if the connection stays, because it is closing.
+  bool try_finish_transfer() {
+    if (is_closing_) return false;
+    stream_->detach_from_loop();
+    transfer_handler_({std::move(stream_), session_->export_state()});
+    return true;
+  }
+  void continue_session(bolt::SessionState state) {
+    session_->import_state(std::move(state));
+    resume_input();
+  }
+
  private:
+  // Deferred, because a method of the stream may be on the call stack. The session consumes no
+  // input until then.
+  void schedule_transfer() {
+    if (!transfer_handler_ || !session_->is_transferable()) return;
+    server_.loop_.defer_task([&server = server_, id = id_] { server.finish_transfer(id); });
+  }
+
   void close_if_finished() {
     if (!session_->is_closed() && (!is_draining_ || is_busy())) return;
     is_closing_ = true;
@@ -91,6 +119,7 @@ class BoltServer::Connection final : private StreamHandler, private bolt::Transp
         (is_output_full() || stream_->get_input().size() > kMaxBufferedBytes));
     close_if_finished();
     update_charged_bytes();
+    schedule_transfer();
   }
 
   void update_charged_bytes() {
@@ -125,6 +154,7 @@ class BoltServer::Connection final : private StreamHandler, private bolt::Transp
   MonotonicTime activity_time_;
   std::int64_t charged_bytes_ = 0;  // Buffered for the client; 0 if that is a small amount.
   std::int64_t charged_input_bytes_ = 0;
+  BoltTransferHandler transfer_handler_;  // Set while a transfer is requested.
   bool is_draining_ = false;
   bool is_closing_ = false;
 };
@@ -154,8 +184,39 @@ void BoltServer::accept_connection(std::unique_ptr<Stream> stream) {
       !unauthenticated_sockets_->evict_oldest_socket()) {
     return;
   }
+  stream->allow_eviction(unauthenticated_sockets_);
+  add_connection(std::move(stream));
+}
+
+BoltServer::Connection& BoltServer::add_connection(std::unique_ptr<Stream> stream) {
   const std::uint64_t id = next_connection_id_++;
-  connections_[id] = std::make_unique<Connection>(*this, id, std::move(stream));
+  return *(connections_[id] = std::make_unique<Connection>(*this, id, std::move(stream)));
+}
+
+std::size_t BoltServer::count_active_connections() const {
+  return std::ranges::count_if(connections_,
+                               [](const auto& entry) { return entry.second->is_active(); });
+}
+
+void BoltServer::transfer_connections(std::size_t count, const BoltTransferHandler& handler) {
+  for (auto entry = connections_.begin(); entry != connections_.end() && count > 0; ++entry) {
+    if (!entry->second->is_active()) continue;
+    entry->second->begin_transfer(handler);
+    --count;
+  }
+}
+
+void BoltServer::finish_transfer(std::uint64_t id) {
+  const auto entry = connections_.find(id);
+  if (entry != connections_.end() && entry->second->try_finish_transfer())
+    connections_.erase(entry);
+}
+
+void BoltServer::adopt_connection(DetachedBoltConnection connection) {
+  ++adopted_connection_count_;
+  connection.stream->attach_to_loop(loop_);
+  add_connection(std::move(connection.stream))
+      .continue_session(std::move(connection.session_state));
 }
 
 void BoltServer::close_connections() {
@@ -171,6 +232,8 @@ bool BoltServer::has_unfinished_requests() const {
 void BoltServer::collect_metrics(MetricSamples& samples) const {
   samples.push_back({"bolt_connections", "Open Bolt connections.", MetricType::kGauge,
                      static_cast<double>(connections_.size())});
+  samples.push_back({"bolt_moved_connections_total", "Bolt connections that changed their worker.",
+                     MetricType::kCounter, static_cast<double>(adopted_connection_count_)});
 }
 
 void BoltServer::check_connections() {

@@ -1,6 +1,7 @@
 // Gives each Bolt connection a bolt::Session. Threads: the loop's.
 #pragma once
 
+#include <functional>
 #include <map>
 #include <memory>
 #include <string>
@@ -15,6 +16,13 @@ namespace epochgraph {
 
 inline constexpr Duration kBoltAuthenticationTimeout = 30s;
 
+// A connection between two transactions, on its way to another loop.
+struct DetachedBoltConnection {
+  std::unique_ptr<Stream> stream;
+  bolt::SessionState session_state;
+};
+using BoltTransferHandler = std::function<void(DetachedBoltConnection)>;
+
 class BoltServer {
  public:
   BoltServer(EpollEventLoop& loop, const bolt::Services& services, MemoryBudget& memory);
@@ -23,6 +31,11 @@ class BoltServer {
   // The limits then apply to the connections of both servers together. Call it before the first.
   void share_limits_with(const BoltServer& other);
   void accept_connection(std::unique_ptr<Stream> stream);
+  // Authenticated connections that this loop has served within the last second.
+  std::size_t count_active_connections() const;
+  // Detaches up to `count` of them, each once it has no transaction.
+  void transfer_connections(std::size_t count, const BoltTransferHandler& handler);
+  void adopt_connection(DetachedBoltConnection connection);
   // May be called from any thread.
   EvictableSockets& get_unauthenticated_sockets() const { return *unauthenticated_sockets_; }
   // Closes each existing connection once it has no transaction. New connections are accepted.
@@ -33,6 +46,8 @@ class BoltServer {
 
  private:
   class Connection;
+  Connection& add_connection(std::unique_ptr<Stream> stream);
+  void finish_transfer(std::uint64_t id);
   // Sends keep-alives and closes idle connections.
   void check_connections();
   void enforce_buffer_limit();
@@ -51,6 +66,7 @@ class BoltServer {
   MemoryReservation input_reservation_;
   std::shared_ptr<EvictableSockets> unauthenticated_sockets_ = std::make_shared<EvictableSockets>();
   std::uint64_t next_connection_id_ = 0;
+  std::uint64_t adopted_connection_count_ = 0;
   std::map<std::uint64_t, std::unique_ptr<Connection>> connections_;  // By id.
   TimerId check_timer_;
   TimerId limit_timer_;

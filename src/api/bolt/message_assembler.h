@@ -19,6 +19,10 @@ class MessageAssembler {
   // Returns the complete message. The next input starts a new one.
   std::string take_message();
   std::size_t get_byte_count() const { return byte_count_; }
+  // False after any byte of a message or of a chunk's header.
+  bool is_empty() const {
+    return byte_count_ == 0 && remaining_chunk_bytes_ == 0 && !first_header_byte_;
+  }
 
  private:
   void append_bytes(std::string_view bytes);

@@ -68,6 +68,7 @@ std::size_t Session::consume_input(std::string_view input) {
       continue_fetch();
       continue;
     }
+    if (is_transfer_requested_ && is_transferable()) break;
     const std::size_t previous_size = input.size();
     const bool is_complete = incoming_message_.consume_input(input);
     scanned_input_bytes_ -= std::min(scanned_input_bytes_, previous_size - input.size());
@@ -87,6 +88,20 @@ std::size_t Session::consume_input(std::string_view input) {
   }
   is_consuming_ = false;
   return input_size - input.size();
+}
+
+SessionState Session::export_state() const {
+  return {has_logon_message_, is_notification_enabled_, value_format_, token_,
+          gateway_session_->get_min_epoch()};
+}
+
+void Session::import_state(SessionState state) {
+  state_ = State::kReady;
+  has_logon_message_ = state.has_logon_message;
+  is_notification_enabled_ = state.is_notification_enabled;
+  value_format_ = state.value_format;
+  token_ = std::move(state.token);
+  gateway_session_->require_epoch(state.min_epoch);
 }
 
 bool Session::has_queued_reset(std::string_view input) {

@@ -38,6 +38,15 @@ class Transport {
   virtual void resume_input() = 0;
 };
 
+// What an authenticated session keeps between two transactions.
+struct SessionState {
+  bool has_logon_message = true;
+  bool is_notification_enabled = true;
+  ValueFormat value_format;
+  std::string token;
+  Epoch min_epoch;
+};
+
 class Session : public std::enable_shared_from_this<Session> {
  public:
   // `transport` outlives the session, which is owned by a std::shared_ptr.
@@ -48,6 +57,16 @@ class Session : public std::enable_shared_from_this<Session> {
   // Makes progress until the input runs out, the output is full or an operation is pending.
   // Returns the number of bytes consumed.
   std::size_t consume_input(std::string_view input);
+
+  // These continue a session on another loop. While a transfer is requested, consume_input starts
+  // no further transaction. The export requires is_transferable(), and the import a new session.
+  void request_transfer() { is_transfer_requested_ = true; }
+  bool is_transferable() const {
+    return state_ == State::kReady && !is_waiting_ && !transaction_ && !fetch_ &&
+           incoming_message_.is_empty();
+  }
+  SessionState export_state() const;
+  void import_state(SessionState state);
 
   bool is_authenticated() const { return state_ == State::kReady || state_ == State::kFailed; }
   bool is_waiting() const { return is_waiting_; }
@@ -127,6 +146,7 @@ class Session : public std::enable_shared_from_this<Session> {
   bool is_notification_enabled_ = true;
   bool is_waiting_ = false;
   bool is_consuming_ = false;
+  bool is_transfer_requested_ = false;
   ValueFormat value_format_;
   std::string token_;
   MessageAssembler incoming_message_;
