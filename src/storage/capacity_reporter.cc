@@ -37,7 +37,7 @@ void CapacityReporter::send_report(const ResourceHeadroom& headroom, bool is_loa
                                                   std::max<std::uint64_t>(replicated.copy_count, 1),
                         .headroom = headroom};
   for (const auto& [partition, replica] : replica_set_.get_replicas()) {
-    const PartitionStatistics statistics = replica->get_partition().get_statistics();
+    const PartitionStatistics statistics = replica->lock_partition()->get_statistics();
     report.replicas.push_back({partition, statistics.graph_used_bytes + statistics.index_bytes,
                                replica->get_graph_bytes() + replicated.checkpoint_bytes});
   }

@@ -6,16 +6,39 @@
 #include "graph/maintenance/graph_hasher.h"
 
 namespace epochgraph::storage {
+namespace {
+
+// An unchanged value stays in the readers' caches.
+void publish_epoch(std::atomic<Epoch>& published, Epoch epoch) {
+  const Epoch previous = published.load();
+  GRAPH_CHECK(previous <= epoch, "a published epoch decreases from {} to {}", previous, epoch);
+  if (previous != epoch) published = epoch;
+}
+
+}  // namespace
 
 Replica::Replica(std::unique_ptr<Partition> partition, const RetainedEpoch& start)
-    : partition_(std::move(partition)), history_{start} {
+    : partition_(std::move(partition)), history_{{start, partition_->get_latest_snapshot().get_timestamp()}} {
   GRAPH_CHECK(partition_->get_applied_epoch() == start.position.epoch,
               "partition is at epoch {}, expected {}", partition_->get_applied_epoch(),
               start.position.epoch);
+  publish_partition_state();
   record_checkpoint(start);
   graph_sizes_.emplace_back(start.position.epoch, get_graph_bytes());
   collected_memory_bytes_ = count_collectable_bytes();
   readable_.oldest_epoch = get_oldest_epoch();
+}
+
+void Replica::publish_partition_state() {
+  graph_bytes_.store(partition_->estimate_checkpoint_bytes(), std::memory_order_relaxed);
+  prepared_epoch_.store(partition_->get_prepared_epoch(), std::memory_order_relaxed);
+  publish_epoch(readable_.applied_epoch, partition_->get_applied_epoch());
+}
+
+void Replica::publish_maintenance_needs(const MaintenanceLimits& limits) {
+  partition_->limit_cache_growth(limits.cache_bytes);
+  needs_maintenance_.store(partition_->has_maintenance_work(limits), std::memory_order_relaxed);
+  needs_region_.store(partition_->needs_region(), std::memory_order_relaxed);
 }
 
 void Replica::publish_progress() {
@@ -24,13 +47,6 @@ void Replica::publish_progress() {
                   durable_epoch <= get_applied_epoch(),
               "the checkpoint, restart, durable and applied epochs {}, {}, {} and {} do not ascend",
               checkpoint_.position.epoch, restart_epoch_, durable_epoch, get_applied_epoch());
-  // An unchanged value stays in the readers' caches.
-  const auto publish_epoch = [](std::atomic<Epoch>& published, Epoch epoch) {
-    const Epoch previous = published.load();
-    GRAPH_CHECK(previous <= epoch, "a published epoch decreases from {} to {}", previous, epoch);
-    if (previous != epoch) published = epoch;
-  };
-  publish_epoch(readable_.applied_epoch, get_applied_epoch());
   publish_epoch(readable_.durable_epoch, durable_epoch);
 }
 
@@ -41,19 +57,15 @@ Epoch Replica::get_durable_epoch() const {
   return std::max(unsynced_changes_.front().previous_epoch, restart_epoch_);
 }
 
-const RetainedEpoch& Replica::find_retained_epoch(Epoch epoch) const {
+const Replica::HistoryEntry& Replica::find_history_entry(Epoch epoch) const {
   const auto successor = std::partition_point(
       history_.begin() + 1, history_.end(),
       [&](const RetainedEpoch& retained) { return retained.position.epoch <= epoch; });
   return *std::prev(successor);
 }
 
-TimestampMs Replica::find_timestamp(Epoch epoch) const {
-  return partition_->get_snapshot(find_retained_epoch(epoch).position.epoch)->get_timestamp();
-}
-
 TimestampMs Replica::get_checkpoint_age_ms(Epoch horizon) const {
-  return find_timestamp(horizon) - checkpoint_timestamp_;
+  return find_history_entry(horizon).timestamp - checkpoint_timestamp_;
 }
 
 ReplicaProgress Replica::get_progress() const {
@@ -63,7 +75,7 @@ ReplicaProgress Replica::get_progress() const {
       .applied_epoch = get_applied_epoch(),
       .durable_epoch = get_durable_epoch(),
       .restart_epoch = restart_epoch_,
-      .prepared_epoch = partition_->get_prepared_epoch()};
+      .prepared_epoch = std::min(prepared_epoch_.load(), get_applied_epoch())};
 }
 
 bool Replica::lacks_fragment(const Catalog& next_catalog) const {
@@ -72,18 +84,16 @@ bool Replica::lacks_fragment(const Catalog& next_catalog) const {
   });
 }
 
-void Replica::record_applied_epoch(const RetainedEpoch& epoch, bool has_changes) {
-  GRAPH_CHECK(epoch.position.epoch > get_applied_epoch() &&
-                  epoch.position.epoch == partition_->get_applied_epoch(),
+void Replica::record_applied_epoch(const RetainedEpoch& epoch, TimestampMs timestamp,
+                                   std::uint64_t graph_bytes, bool has_changes) {
+  const Epoch partition_epoch = readable_.applied_epoch;
+  GRAPH_CHECK(epoch.position.epoch > get_applied_epoch() && epoch.position.epoch <= partition_epoch,
               "epoch {} follows epoch {}, and the partition is at epoch {}", epoch.position.epoch,
-              get_applied_epoch(), partition_->get_applied_epoch());
-  if (get_applied_epoch() == Epoch()) {
-    checkpoint_timestamp_ = partition_->get_latest_snapshot().get_timestamp();
-  }
+              get_applied_epoch(), partition_epoch);
+  if (get_applied_epoch() == Epoch()) checkpoint_timestamp_ = timestamp;
   if (has_changes) unsynced_changes_.push_back({get_applied_epoch(), epoch.wal_position});
   unsynced_epochs_.push_back(epoch);
-  history_.push_back(epoch);
-  const std::uint64_t graph_bytes = get_graph_bytes();
+  history_.push_back({epoch, timestamp});
   while (!graph_sizes_.empty() && graph_sizes_.back().second <= graph_bytes)
     graph_sizes_.pop_back();
   graph_sizes_.emplace_back(epoch.position.epoch, graph_bytes);
@@ -104,7 +114,7 @@ void Replica::record_wal_sync(WalPosition synced_position) {
 void Replica::record_checkpoint(const RetainedEpoch& epoch) {
   checkpoint_ = epoch;
   checkpoint_graph_bytes_ = get_graph_bytes();
-  checkpoint_timestamp_ = find_timestamp(epoch.position.epoch);
+  checkpoint_timestamp_ = find_history_entry(epoch.position.epoch).timestamp;
   restart_epoch_ = std::max(restart_epoch_, epoch.position.epoch);
   publish_progress();
 }
@@ -134,13 +144,17 @@ bool Replica::is_collection_overdue(const MaintenanceLimits& limits) {
   return is_collection_overdue_;
 }
 
-void Replica::advance_horizon(Epoch horizon) {
+void Replica::release_epochs(Epoch horizon) {
   if (!pinned_epochs_.empty()) horizon = std::min(horizon, *pinned_epochs_.begin());
   if (history_.size() < 2 || history_[1].position.epoch > horizon) return;
   while (history_.size() > 1 && history_[1].position.epoch <= horizon) history_.pop_front();
   readable_.oldest_epoch = get_oldest_epoch();
   while (graph_sizes_.front().first < get_oldest_epoch()) graph_sizes_.pop_front();
-  partition_->advance_horizon(get_oldest_epoch());
+}
+
+void Replica::advance_horizon(Epoch horizon) {
+  release_epochs(horizon);
+  if (get_oldest_epoch() > partition_->get_horizon()) partition_->advance_horizon(get_oldest_epoch());
 }
 
 }  // namespace epochgraph::storage

@@ -1,5 +1,6 @@
 // One hosted partition: its graph, its position in the log and how much of it is on the disk.
-// Threads: one writer at a time. Readers use only get_id, get_partition and get_readable_epochs.
+// Threads: the main loop's, unless a function says otherwise. Other threads apply epochs to the
+// partition, so it may be ahead of the position that is recorded here.
 // Invariant: checkpoint epoch <= restart epoch <= durable epoch <= applied epoch.
 #pragma once
 
@@ -11,8 +12,8 @@
 #include <optional>
 #include <set>
 
-#include "graph/partition.h"
 #include "rpc/log_messages.h"
+#include "storage/partition_lock.h"
 
 namespace epochgraph::storage {
 
@@ -28,8 +29,8 @@ struct RetainedEpoch {
   WalPosition wal_position;  // The replica's later epochs are after it.
 };
 
-// Copies of a Replica's values for other threads. The partition has an epoch before it appears
-// here.
+// What a Replica publishes to its readers. The partition has an epoch before it appears here, and
+// keeps it until it has left this range and the readers' pins.
 struct ReadableEpochs {
   std::atomic<Epoch> oldest_epoch;
   std::atomic<Epoch> durable_epoch;
@@ -43,15 +44,26 @@ class Replica {
   // `partition` is at `start.position`, which is epoch 0 or a checkpoint on the disk.
   Replica(std::unique_ptr<Partition> partition, const RetainedEpoch& start);
 
+  // Any thread may call these four.
   PartitionId get_id() const { return partition_->get_id(); }
+  PartitionLock lock_partition() const { return {writer_mutex_, *partition_}; }
+  // For a thread that holds the read latch or a PartitionLock, or has the only reference.
   Partition& get_partition() const { return *partition_; }
   const ReadableEpochs& get_readable_epochs() const { return readable_; }
+
+  // The writer calls this after it has applied an epoch, and after maintenance.
+  void publish_partition_state();
+  // For the writer too. Also applies `limits` to the partition's caches.
+  void publish_maintenance_needs(const MaintenanceLimits& limits);
+  bool needs_maintenance() const { return needs_maintenance_; }
+  bool needs_region() const { return needs_region_; }
+
   const EpochPosition& get_position() const { return history_.back().position; }
   Epoch get_applied_epoch() const { return get_position().epoch; }
   Epoch get_oldest_epoch() const { return history_.front().position.epoch; }
   Epoch get_durable_epoch() const;
   const RetainedEpoch& get_checkpoint() const { return checkpoint_; }
-  std::uint64_t get_graph_bytes() const { return partition_->estimate_checkpoint_bytes(); }
+  std::uint64_t get_graph_bytes() const { return graph_bytes_; }
   // get_graph_bytes() when the checkpoint was written or loaded.
   std::uint64_t get_checkpoint_graph_bytes() const { return checkpoint_graph_bytes_; }
   // The greatest get_graph_bytes() after a retained epoch, which bounds the graph's part of any
@@ -63,18 +75,22 @@ class Replica {
   // The epoch time from the checkpoint, or from the first epoch if there is none, to `horizon`.
   TimestampMs get_checkpoint_age_ms(Epoch horizon) const;
   // The newest retained epoch that is at most `epoch`, or the oldest one if there is none.
-  const RetainedEpoch& find_retained_epoch(Epoch epoch) const;
+  const RetainedEpoch& find_retained_epoch(Epoch epoch) const { return find_history_entry(epoch); }
   ReplicaProgress get_progress() const;
-  // True if `next_catalog` cuts over a split node whose fragment maintenance has yet to build. A
+  // For the writer. True if `next_catalog` cuts over a split node whose fragment is not built. A
   // cutover waits only for a majority, and a replay or a catch-up waits for nobody.
   bool lacks_fragment(const Catalog& next_catalog) const;
 
   // Called after the partition has applied `epoch`. `has_changes` is false for an empty slice.
-  void record_applied_epoch(const RetainedEpoch& epoch, bool has_changes);
+  void record_applied_epoch(const RetainedEpoch& epoch, TimestampMs timestamp,
+                            std::uint64_t graph_bytes, bool has_changes);
   // All WAL records before `synced_position` are durable.
   void record_wal_sync(WalPosition synced_position);
   void record_checkpoint(const RetainedEpoch& epoch);
-  // Releases the epochs that are below `horizon` and below every EpochPin. Needs the write latch.
+  // Ends the reads of the epochs that are below `horizon` and below every EpochPin. The writer
+  // frees them later.
+  void release_epochs(Epoch horizon);
+  // Releases and frees them, in a replica that no other thread uses.
   void advance_horizon(Epoch horizon);
   // True from the time that memory has grown by an eighth since maintenance was last idle until it
   // is idle again. A replay must then run maintenance before it applies more, or it
@@ -103,6 +119,9 @@ class Replica {
  private:
   friend class EpochPin;
 
+  struct HistoryEntry : RetainedEpoch {
+    TimestampMs timestamp = 0;
+  };
   struct UnsyncedChange {
     Epoch previous_epoch;
     WalPosition wal_position;
@@ -110,12 +129,17 @@ class Replica {
 
   void publish_progress();
   std::uint64_t count_collectable_bytes() const;
-  // Of find_retained_epoch(epoch).
-  TimestampMs find_timestamp(Epoch epoch) const;
+  const HistoryEntry& find_history_entry(Epoch epoch) const;
 
   std::unique_ptr<Partition> partition_;
   ReadableEpochs readable_;
-  std::deque<RetainedEpoch> history_;  // Never empty.
+  alignas(kCacheLineAlignment) mutable WriterMutex writer_mutex_;
+  // The writer publishes these four.
+  std::atomic<std::uint64_t> graph_bytes_ = 0;
+  std::atomic<Epoch> prepared_epoch_;
+  std::atomic<bool> needs_maintenance_ = false;
+  std::atomic<bool> needs_region_ = false;
+  std::deque<HistoryEntry> history_;  // Never empty.
   std::deque<RetainedEpoch> unsynced_epochs_;
   std::deque<UnsyncedChange> unsynced_changes_;
   RetainedEpoch checkpoint_;

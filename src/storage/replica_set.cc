@@ -2,19 +2,7 @@
 
 #include <algorithm>
 
-#include "storage/parallel_steps.h"
-#include "storage/scheduling.h"
-
 namespace epochgraph::storage {
-namespace {
-
-// Readers of the partition wait for one step.
-constexpr WorkBudget kMaintenanceStepBudget = 2'000;
-constexpr WorkBudget kMaintenanceRoundBudget = 4'000;
-// Their memory is not measured until it exists.
-constexpr std::size_t kMaxAwaitedRegionCount = 16;
-
-}  // namespace
 
 Replica* ReplicaSet::find_replica(PartitionId partition) const {
   const auto entry = replicas_.find(partition);
@@ -25,6 +13,7 @@ void ReplicaSet::insert_replica(const ReplicaPtr& replica) {
   drop_replica(replica->get_id());
   attach_shared_state(*replica);
   replicas_[replica->get_id()] = replica;
+  replica_count_ = replicas_.size();
   shared_.publish_replica(replica->get_id(), replica);
 }
 
@@ -59,7 +48,8 @@ void ReplicaSet::drop_replica(PartitionId partition) {
   if (!entry) return;
   entry.mapped()->mark_dropped();
   shared_.publish_replica(partition, nullptr);
-  std::erase(maintenance_queue_, entry.mapped());
+  replica_count_ = replicas_.size();
+  maintenance_.remove_replica(entry.mapped());
   dropped_replicas_.push_back(std::move(entry.mapped()));
 }
 
@@ -72,92 +62,50 @@ void ReplicaSet::destroy_dropped_replicas() {
   std::erase(dropped_replicas_, nullptr);
 }
 
-void ReplicaSet::advance_horizon(Replica& replica) const {
+void ReplicaSet::release_epochs(Replica& replica) const {
   if (get_horizon() <= replica.get_oldest_epoch()) return;
-  replica.advance_horizon(std::min(get_horizon(), shared_.get_min_pinned_epoch()));
+  replica.release_epochs(std::min(get_horizon(), shared_.get_min_pinned_epoch()));
+}
+
+void ReplicaSet::free_released_epochs(const Replica& replica) const {
+  Partition& partition = replica.get_partition();
+  // In this order: a reader pins its epoch, and then compares it with `oldest_epoch`.
+  const Epoch oldest_epoch = replica.get_readable_epochs().oldest_epoch;
+  if (oldest_epoch > partition.get_horizon())
+    partition.advance_horizon(std::min(oldest_epoch, shared_.get_min_pinned_epoch()));
 }
 
 void ReplicaSet::maintain_replica(const ReplicaPtr& replica) {
-  if (replica->is_dropped()) return;
-  const MaintenanceLimits limits = context_.memory_guard.get_maintenance_limits(replicas_.size());
-  replica->get_partition().limit_cache_growth(limits.cache_bytes);
-  if (std::ranges::find(maintenance_queue_, replica) == maintenance_queue_.end() &&
-      replica->get_partition().has_maintenance_work(limits)) {
-    maintenance_queue_.push_back(replica);
-    post_maintenance_round();
+  {
+    const PartitionLock partition = replica->lock_partition();
+    replica->publish_maintenance_needs(get_maintenance_limits());
   }
-  if (replica->get_partition().needs_region()) supply_region(replica->get_id());
+  start_maintenance(replica);
 }
 
 void ReplicaSet::handle_memory_shortage() {
   const bool is_epoch_waiting = context_.waits.is_waiting(WaitingWork::kEpoch);
   context_.memory_guard.set_epoch_waiting(is_epoch_waiting);
-  const MaintenanceLimits limits = context_.memory_guard.get_maintenance_limits(replicas_.size());
+  const MaintenanceLimits limits = get_maintenance_limits();
   for (const auto& [id, replica] : replicas_) {
-    Partition& partition = replica->get_partition();
-    const DeferredMaintenance deferred = partition.get_deferred_maintenance(limits);
+    const PartitionLock partition = replica->lock_partition();
+    const DeferredMaintenance deferred = partition->get_deferred_maintenance(limits);
     if (deferred.has_indexes) context_.waits.record_wait(WaitingWork::kIndexBuild);
     if (deferred.has_fragments) context_.waits.record_wait(WaitingWork::kHubSplit);
     if (is_epoch_waiting) {
-      const std::lock_guard lock(partition.get_latch());
-      // Otherwise only a completed epoch releases the versions of a pin that has ended.
-      advance_horizon(*replica);
-      partition.request_immediate_sweep();
+      const std::lock_guard lock(partition->get_latch());
+      // Otherwise only a completed epoch frees the versions of a pin that has ended.
+      release_epochs(*replica);
+      free_released_epochs(*replica);
+      partition->request_immediate_sweep();
     }
-    maintain_replica(replica);
+    replica->publish_maintenance_needs(limits);
+    start_maintenance(replica);
   }
-}
-
-void ReplicaSet::supply_region(PartitionId partition) {
-  if (context_.memory_guard.get_spare_bytes() == 0 ||
-      partitions_awaiting_region_.size() >= kMaxAwaitedRegionCount ||
-      !partitions_awaiting_region_.insert(partition).second) {
-    return;
-  }
-  run_for_result(context_.loop, WorkerQueue::kCompute, &MemoryRegion::create_resident_region,
-                 [this, partition](MemoryRegion region) {
-                   partitions_awaiting_region_.erase(partition);
-                   const Replica* replica = find_replica(partition);
-                   if (replica == nullptr || !replica->get_partition().needs_region()) return;
-                   const std::lock_guard lock(replica->get_partition().get_latch());
-                   replica->get_partition().add_region(std::move(region));
-                 });
 }
 
 void ReplicaSet::record_wal_sync(WalPosition synced_position) {
   for (const auto& [partition, replica] : replicas_) replica->record_wal_sync(synced_position);
-}
-
-void ReplicaSet::post_maintenance_round() {
-  if (maintenance_queue_.empty() || std::exchange(is_maintenance_posted_, true)) return;
-  context_.loop.post_background_task([this] {
-    is_maintenance_posted_ = false;
-    run_maintenance_round();
-  });
-}
-
-void ReplicaSet::run_maintenance_round() {
-  const std::size_t helper_count = std::exchange(maintenance_helper_count_, 0);
-  WorkBudget budget = std::max(helper_count > 0 ? maintenance_budget_ : 0, kMaintenanceRoundBudget);
-  std::atomic<bool> has_progressed = false;
-  std::size_t started_count = run_parallel_steps(
-      context_.loop, maintenance_queue_.size(), helper_count, budget, [&](std::size_t index) {
-        Partition& partition = maintenance_queue_[index]->get_partition();
-        const MaintenanceLimits limits =
-            context_.memory_guard.charge_maintenance_step(kMaintenanceStepBudget, replicas_.size());
-        const std::unique_lock lock(partition.get_latch(), std::try_to_lock);
-        if (!lock) return false;
-        has_progressed = true;
-        partition.run_maintenance_step(kMaintenanceStepBudget, limits);
-        return partition.has_maintenance_work(limits);
-      });
-  for (; started_count > 0; --started_count) {
-    const ReplicaPtr replica = std::move(maintenance_queue_.front());
-    maintenance_queue_.erase(maintenance_queue_.begin());
-    // If readers block every latch, the next epoch queues the replicas again.
-    if (has_progressed) maintain_replica(replica);
-  }
-  post_maintenance_round();
 }
 
 std::uint64_t ReplicaSet::estimate_checkpoint_bytes() const {
@@ -188,7 +136,7 @@ void ReplicaSet::append_samples(MetricSamples& samples) const {
       samples.push_back(
           {fmt::format("replica_{}", name), help, type, static_cast<double>(value), labels});
     };
-    const PartitionStatistics statistics = replica->get_partition().get_statistics();
+    const PartitionStatistics statistics = replica->lock_partition()->get_statistics();
     append_sample("serving", "1 once the replica has caught up.", replica->is_serving() ? 1 : 0);
     append_sample("applied_epoch", "Last applied epoch.", replica->get_applied_epoch().value);
     append_sample("durable_epoch", "Last durable epoch.", replica->get_durable_epoch().value);

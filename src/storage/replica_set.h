@@ -1,12 +1,12 @@
 // The replicas of one server, the cluster's values that bound their retention, and their
 // background maintenance.
-// Threads: the event loop's.
+// Threads: the event loop's, unless a function says otherwise.
 #pragma once
 
 #include <map>
-#include <set>
 #include <vector>
 
+#include "storage/maintenance_scheduler.h"
 #include "storage/replica.h"
 #include "storage/shared_replicas.h"
 #include "storage/storage_context.h"
@@ -46,20 +46,22 @@ class ReplicaSet {
   // See WideningPolicy::divide_headroom.
   ResourceHeadroom divide_headroom(ResourceHeadroom headroom);
 
-  // Releases the replica's epochs below the cluster's horizon that no reader pins. Any thread that
-  // holds the replica's write latch may call it.
-  void advance_horizon(Replica& replica) const;
-  // Starts the replica's maintenance if it has work, and supplies its memory.
+  // Releases the replica's epochs below the cluster's horizon that nothing pins.
+  void release_epochs(Replica& replica) const;
+  // Frees their versions. For the replica's writer on any thread, under the write latch.
+  void free_released_epochs(const Replica& replica) const;
+  // Any thread.
+  MaintenanceLimits get_maintenance_limits() const {
+    return context_.memory_guard.get_maintenance_limits(replica_count_);
+  }
+  // See MaintenanceScheduler::start_maintenance.
+  void start_maintenance(const ReplicaPtr& replica) { maintenance_.start_maintenance(replica); }
+  void record_apply_thread_count(std::size_t count) { maintenance_.set_thread_limit(count); }
+  // Locks the partition to determine its needs, and starts its maintenance.
   void maintain_replica(const ReplicaPtr& replica);
   // Called periodically. Records the maintenance that waits for memory. If an epoch waits, advances
   // the horizon and sweeps the tombstones.
   void handle_memory_shortage();
-  // If maintenance is behind, lets its next round use as many threads and as much work as apply.
-  void request_maintenance_helpers(std::size_t helper_count, WorkBudget budget) {
-    if (maintenance_queue_.empty()) return;
-    maintenance_helper_count_ = std::max(maintenance_helper_count_, helper_count);
-    maintenance_budget_ = budget;
-  }
   void record_wal_sync(WalPosition synced_position);
 
   // The disk space that a round of checkpoints needs before it releases any of the WAL: the growth
@@ -71,18 +73,11 @@ class ReplicaSet {
   void append_samples(MetricSamples& samples) const;
 
  private:
-  void supply_region(PartitionId partition);
-  void post_maintenance_round();
-  void run_maintenance_round();
-
   StorageContext& context_;
   std::map<PartitionId, ReplicaPtr> replicas_;
   std::vector<ReplicaPtr> dropped_replicas_;
-  std::set<PartitionId> partitions_awaiting_region_;
-  std::vector<ReplicaPtr> maintenance_queue_;  // Each takes its turn at the front.
-  std::size_t maintenance_helper_count_ = 0;
-  WorkBudget maintenance_budget_ = 0;  // Of a round with helpers.
-  bool is_maintenance_posted_ = false;
+  std::atomic<std::size_t> replica_count_ = 0;  // The size of `replicas_`, for other threads.
+  MaintenanceScheduler maintenance_{context_, replica_count_};
   std::shared_ptr<ReplicatedStorePool> replicated_stores_ = std::make_shared<ReplicatedStorePool>();
   WideningPolicy widening_;
   SharedReplicas shared_;

@@ -26,11 +26,10 @@ void SharedReplicas::record_cluster_epochs(Epoch closed_epoch, Epoch horizon) {
 }
 
 void SharedReplicas::notify_readers() {
-  const std::lock_guard lock(mutex_);
   for (ReaderState& reader : std::span(readers_).first(reader_limit_)) {
-    if (reader.awaits_progress && reader.awaits_progress.exchange(false)) {
-      reader.post_notification();
-    }
+    if (!reader.awaits_progress) continue;
+    const std::lock_guard lock(mutex_);
+    if (reader.awaits_progress.exchange(false)) reader.post_notification();
   }
 }
 

@@ -40,7 +40,7 @@ class SharedReplicas {
   void publish_replica(PartitionId partition, ReplicaPtr replica);
   void publish_hosted_partitions(std::vector<PartitionId> partitions);
   void record_cluster_epochs(Epoch closed_epoch, Epoch horizon);
-  // Wakes the readers that wait for an epoch.
+  // Any thread. Wakes the readers that wait for an epoch.
   void notify_readers();
   // True if threads other than the main loop serve reads.
   bool has_reading_workers() const { return reader_limit_ > 1; }

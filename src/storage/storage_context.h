@@ -16,7 +16,7 @@ namespace epochgraph::storage {
 
 struct StorageMetrics {
   std::uint64_t applied_epoch_count = 0;
-  std::uint64_t parallel_apply_round_count = 0;
+  std::uint64_t apply_thread_run_count = 0;
   std::uint64_t wal_written_bytes = 0;
   std::uint64_t wal_sync_count = 0;
   Duration wal_sync_time{};

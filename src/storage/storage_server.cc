@@ -179,7 +179,7 @@ class StorageServer::Components final : private StorageEvents {
     for (const auto& [partition, replica] : replica_set_.get_replicas()) {
       const Epoch epoch = replica->get_durable_epoch();
       measured_epoch = std::min(measured_epoch.value_or(epoch), epoch);
-      graph_bytes += replica->get_partition().get_graph_used_bytes();
+      graph_bytes += replica->lock_partition()->get_graph_used_bytes();
     }
     graph_reservation_.set_held_bytes(graph_bytes);
     const bool is_loading = !recovery_.has_published_replicas();

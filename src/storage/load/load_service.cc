@@ -35,7 +35,10 @@ ServerLoad* LoadService::find_load(Epoch begin_epoch) {
 
 void LoadService::start_service() {
   for (const auto& [partition, replica] : replica_set_.get_replicas())
-    handle_catalog(replica->get_partition().get_latest_snapshot().get_catalog());
+  {
+    const CatalogPtr catalog = replica->lock_partition()->get_latest_snapshot().get_catalog();
+    handle_catalog(catalog);
+  }
   is_started_ = true;
   reconcile_load();
 }

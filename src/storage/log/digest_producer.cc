@@ -11,9 +11,10 @@ constexpr std::uint64_t kRoundSeconds = 4;
 constexpr std::uint64_t kMinSampleElementCount = 8'000;
 constexpr std::uint64_t kMinSampleElementCountBeforeVersion4 = 50'000;
 
-// A sample takes at most about a sixth of the thread while it is being hashed.
+// A sample takes at most about a sixth of a thread while it is being hashed.
 constexpr WorkBudget kSliceBudget = 10'000;
-constexpr Duration kSlicePause = 500us;
+constexpr int kSlicesPerTask = 4;
+constexpr Duration kTaskPause = 2ms;
 
 }  // namespace
 
@@ -22,19 +23,20 @@ DigestProducer::DigestProducer(EventLoop& loop, const ReplicaSet& replica_set,
     : loop_(loop),
       replica_set_(replica_set),
       handler_(std::move(handler)),
-      pause_timer_(loop, [this] { post_slice(); }) {}
+      pause_timer_(loop, [this] { start_slices(); }) {}
 
 void DigestProducer::handle_digest_epoch(const Replica& replica) {
   // The sequencers compare recent epochs only.
   if (!replica.is_serving() || replica.is_dropped()) return;
-  const Snapshot snapshot = replica.get_partition().get_latest_snapshot();
+  const PartitionLock partition = replica.lock_partition();
+  const Snapshot snapshot = *partition->get_snapshot(replica.get_applied_epoch());
   if (const std::uint32_t version = snapshot.get_digest_version(); version != 0) {
     handler_({replica.get_id(), snapshot.get_epoch(), snapshot.get_digest(), DigestKind::kRecords,
               version});
   }
 
   const auto second = static_cast<std::uint64_t>(snapshot.get_timestamp() / 1000);
-  const auto is_of_replica = [&](const HashJob& job) { return &job.pin.get_replica() == &replica; };
+  const auto is_of_replica = [&](const auto& job) { return &job->pin.get_replica() == &replica; };
   const auto has_fragment = [&](const SplitNode& node) {
     return snapshot.can_scan_edges(node.key);
   };
@@ -46,22 +48,31 @@ void DigestProducer::handle_digest_epoch(const Replica& replica) {
       snapshot.get_catalog()->cluster_version < kFourthClusterVersion
           ? kMinSampleElementCountBeforeVersion4
           : kMinSampleElementCount;
-  jobs_.emplace_back(replica_set_.get_replicas().at(replica.get_id()), snapshot,
-                     GraphSample{second / kRoundSeconds, min_element_count});
-  if (jobs_.size() == 1) post_slice();
+  jobs_.push_back(std::make_shared<HashJob>(replica_set_.get_replicas().at(replica.get_id()), snapshot,
+                     GraphSample{second / kRoundSeconds, min_element_count}));
+  if (jobs_.size() == 1) start_slices();
 }
 
-void DigestProducer::post_slice() {
-  loop_.post_background_task(scope_.wrap_task([this] { run_slice(); }));
+void DigestProducer::start_slices() {
+  run_for_result(
+      loop_, WorkerQueue::kCompute,
+      [job = jobs_.front()] {
+        for (int count = 0; count < kSlicesPerTask; ++count) {
+          const PartitionLock partition = job->pin.get_replica().lock_partition();
+          WorkBudget budget = kSliceBudget;
+          if (job->hasher.run_step(budget)) return true;
+        }
+        return false;
+      },
+      scope_.wrap_task([this](bool is_done) { finish_slices(is_done); }));
 }
 
-void DigestProducer::run_slice() {
-  HashJob& job = jobs_.front();
+void DigestProducer::finish_slices(bool is_done) {
+  HashJob& job = *jobs_.front();
   Replica& replica = job.pin.get_replica();
-  WorkBudget budget = kSliceBudget;
   if (replica.is_dropped()) {
     jobs_.pop_front();
-  } else if (job.hasher.run_step(budget)) {
+  } else if (is_done) {
     handler_({replica.get_id(), job.epoch, job.hasher.get_hash(), DigestKind::kGraph,
               GraphHasher::kVersion});
     replica.record_hashed_sample();
@@ -69,7 +80,7 @@ void DigestProducer::run_slice() {
   } else {
     jobs_.splice(jobs_.end(), jobs_, jobs_.begin());
   }
-  if (!jobs_.empty()) pause_timer_.start_if_idle(kSlicePause);
+  if (!jobs_.empty()) pause_timer_.start_if_idle(kTaskPause);
 }
 
 }  // namespace epochgraph::storage

@@ -7,6 +7,7 @@
 #include <absl/functional/any_invocable.h>
 
 #include <list>
+#include <memory>
 
 #include "graph/maintenance/graph_hasher.h"
 #include "storage/replica_set.h"
@@ -33,13 +34,14 @@ class DigestProducer {
     GraphHasher hasher;
   };
 
-  void post_slice();
-  void run_slice();
+  // The first job runs on another thread.
+  void start_slices();
+  void finish_slices(bool is_done);
 
   EventLoop& loop_;
   const ReplicaSet& replica_set_;
   DigestHandler handler_;
-  std::list<HashJob> jobs_;  // At most one per replica. They take turns.
+  std::list<std::shared_ptr<HashJob>> jobs_;  // At most one per replica. They take turns.
   OwnedTimer pause_timer_;
   TaskScope scope_;
 };

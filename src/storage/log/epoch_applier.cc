@@ -2,29 +2,24 @@
 
 #include <algorithm>
 
-#include "storage/parallel_steps.h"
-
 namespace epochgraph::storage {
 namespace {
 
-// 60 records, which take about 0.1 ms with cold caches.
-constexpr WorkBudget kSliceBudget = 3'000;
-constexpr Duration kSliceDuration = 100us;
-// Readers of the partition wait for one step. Even with wide records it should end before they stop
-// spinning, because a worker sleeps with all of its queries.
-constexpr WorkBudget kStepBudget = 1'000;
+// Of one run on the loop: 100 records, or an empty epoch of 50 replicas.
+constexpr WorkBudget kLoopBudget = 5'000;
+// Of one run on another thread: a few milliseconds, after which other appliers get their turn.
+constexpr WorkBudget kThreadBudget = 100'000;
+// The largest backlog that the loop applies. Without workers a host has few CPUs, and the loop
+// would preempt another thread while that holds a latch.
+constexpr std::size_t kMaxLoopBytes = 12 << 10;
+constexpr std::size_t kMaxLoopBytesBesideWorkers = 1 << 10;
+// 2 to 3 ms of work. More threads would take the workers' CPUs.
+constexpr std::size_t kBytesPerThread = 128 << 10;
+constexpr std::size_t kMaxThreadCount = 16;
+constexpr std::size_t kMaxSubmittedEpochCount = 32;
 constexpr Duration kLatchRetryDelay = 50us;
-// A helper thread is woken for each this many bytes of records, about 0.4 ms of work.
-constexpr std::size_t kBytesPerHelper = 12 << 10;
-// Beside workers, a burst of helpers takes their CPUs and is preempted while it holds latches.
-// While no later epoch waits, one is woken only for about 3 ms of work.
-constexpr std::size_t kBytesPerHelperBesideWorkers = 96 << 10;
-constexpr std::size_t kMaxHelperCount = 15;
-// Waking a helper can take half a millisecond, so rounds are longer if no read waits for the loop.
-constexpr WorkBudget kLongRoundBudget = 8 * kParallelRoundBudget;
-// An epoch that has waited n times this long may be applied in slices of n times kSliceBudget.
-constexpr Duration kWaitPerSliceStep = 10ms;
-constexpr std::int64_t kMaxSliceFactor = 64;
+// Each recorded result causes a report, so those of an epoch are recorded together until then.
+constexpr Duration kLateEpochDelay = 10ms;
 
 }  // namespace
 
@@ -33,132 +28,166 @@ EpochApplier::EpochApplier(StorageContext& context, ReplicaSet& replica_set, Sto
     : context_(context),
       replica_set_(replica_set),
       events_(events),
-      replicas_(std::move(replicas)),
       on_applied_(std::move(on_applied)),
-      continuation_timer_(context.loop, [this] { apply_queued_epochs(); }) {}
+      pipeline_(std::make_shared<ApplyPipeline>(context.memory_guard, replica_set)),
+      retry_timer_(context.loop, [this] {
+        pipeline_->end_memory_wait();
+        apply_queued_epochs();
+      }) {
+  for (ReplicaPtr& replica : replicas) add_replica(std::move(replica));
+}
+
+void EpochApplier::add_replica(ReplicaPtr replica) {
+  submitted_positions_.push_back(replica->get_position());
+  replicas_.push_back(std::move(replica));
+}
 
 void EpochApplier::enqueue_epoch(PendingEpoch epoch) {
   epoch.enqueue_time = context_.loop.get_time();
-  queue_.push_back(std::move(epoch));
-}
-
-// Under overload, reads fill each iteration of the loop, and one small slice between them would let
-// the data go stale. A late epoch therefore gets up to as much time as other work has just had.
-WorkBudget EpochApplier::compute_slice_budget() const {
-  const MonotonicTime now = context_.loop.get_time();
-  const std::int64_t factor = std::min((now - queue_.front().enqueue_time) / kWaitPerSliceStep,
-                                       (now - slice_end_time_) / kSliceDuration);
-  // With workers no read waits for the loop, and short slices would only favor background work.
-  const std::int64_t min_factor = replica_set_.get_shared().has_reading_workers() ? 6 : 1;
-  return kSliceBudget * std::clamp<std::int64_t>(factor, min_factor, kMaxSliceFactor);
+  queue_.emplace_back(std::move(epoch));
 }
 
 void EpochApplier::apply_queued_epochs() {
-  if (continuation_timer_.is_running() || queue_.empty()) return;
-  bool has_applied = false;
-  is_waiting_for_memory_ = false;
-  WorkBudget budget = compute_slice_budget();
-  while (budget > 0 && !queue_.empty()) {
-    if (tasks_.empty()) create_tasks();
-    run_tasks(budget);
-    if (!tasks_.empty()) break;
-    completed_epoch_ = queue_.front().record.epoch.position.epoch;
-    context_.metrics.apply_latency.record_duration(context_.loop.get_time() -
-                                                   queue_.front().enqueue_time);
-    queue_.pop_front();
-    has_applied = true;
+  bool has_advanced = record_results();
+  submit_epochs();
+  if (!queue_.empty() && !retry_timer_.is_running() && should_apply_on_loop()) {
+    const bool has_spent_budget = pipeline_->run_tasks(kLoopBudget, [] {});
+    const std::size_t queued_count = queue_.size();
+    has_advanced |= record_results();
+    const bool has_progressed = has_spent_budget || queue_.size() < queued_count;
+    if (!queue_.empty()) {
+      handle_run_end(has_progressed);
+      // A timer rather than a background task: apply must not wait behind scans.
+      retry_timer_.start_if_idle({});
+    }
+  } else if (!retry_timer_.is_running()) {
+    start_threads();
   }
-  slice_end_time_ = context_.loop.get_time();
-  if (is_waiting_for_memory_) {
+  if (has_advanced) on_applied_();
+}
+
+// Reads fill the iterations of an overloaded loop, so a late epoch is applied by another thread.
+bool EpochApplier::should_apply_on_loop() const {
+  const std::size_t max_bytes = replica_set_.get_shared().has_reading_workers()
+                                    ? kMaxLoopBytesBesideWorkers
+                                    : kMaxLoopBytes;
+  const QueuedEpoch& first = queue_.front();
+  return first.tasks.empty() ||
+         (thread_count_ == 0 && pipeline_->get_backlog().record_bytes <= max_bytes &&
+          context_.loop.get_time() < first.pending.enqueue_time + kLateEpochDelay);
+}
+
+void EpochApplier::start_threads() {
+  const ApplyPipeline::Backlog backlog = pipeline_->get_backlog();
+  // A short record may be much work, so each waiting epoch adds a thread too.
+  const std::size_t target_count =
+      std::min({backlog.record_bytes / kBytesPerThread + submitted_count_,
+                thread_count_ + backlog.ready_replica_count, kMaxThreadCount});
+  for (; thread_count_ < target_count; ++thread_count_) {
+    ++context_.metrics.apply_thread_run_count;
+    run_for_result(
+        context_.loop, WorkerQueue::kReplica,
+        [pipeline = pipeline_, &loop = context_.loop,
+         notification = scope_.wrap_task([this] { apply_queued_epochs(); })] {
+          return pipeline->run_tasks(kThreadBudget, [&] { loop.post_task(notification); });
+        },
+        scope_.wrap_task([this](bool has_spent_budget) {
+          --thread_count_;
+          handle_run_end(has_spent_budget);
+          apply_queued_epochs();
+        }));
+  }
+  if (thread_count_ > 0) replica_set_.record_apply_thread_count(thread_count_);
+}
+
+void EpochApplier::handle_run_end(bool has_spent_budget) {
+  for (const ReplicaPtr& replica : replicas_) replica_set_.start_maintenance(replica);
+  if (has_spent_budget || thread_count_ == 0) is_waiting_for_memory_ = false;
+  if (pipeline_->is_waiting_for_memory()) {
+    is_waiting_for_memory_ = true;
     context_.waits.record_wait(WaitingWork::kEpoch);
-    continuation_timer_.start_if_idle(kMemoryRetryDelay);
-  } else if (!queue_.empty()) {
-    // With budget left, the remaining tasks wait for readers.
-    continuation_timer_.start_if_idle(budget > 0 ? kLatchRetryDelay : Duration());
+    retry_timer_.start_if_idle(kMemoryRetryDelay);
+  } else if (!has_spent_budget && pipeline_->get_backlog().ready_replica_count > 0) {
+    retry_timer_.start_if_idle(kLatchRetryDelay);
   }
-  if (has_applied) on_applied_();
 }
 
-void EpochApplier::create_tasks() {
-  const LoggedEpoch& record = queue_.front().record;
-  new_catalog_ = nullptr;
+void EpochApplier::submit_epochs() {
+  for (; submitted_count_ < std::min(queue_.size(), kMaxSubmittedEpochCount); ++submitted_count_) {
+    QueuedEpoch& epoch = queue_[submitted_count_];
+    // The handlers of a catalog expect all replicas at the previous epoch.
+    if (epoch.pending.record.epoch.catalog && submitted_count_ > 0) return;
+    submit_epoch(epoch);
+  }
+}
+
+void EpochApplier::submit_epoch(QueuedEpoch& epoch) {
+  const LoggedEpoch& record = epoch.pending.record;
+  CatalogPtr new_catalog;
   if (record.epoch.catalog) {
-    new_catalog_ = std::make_shared<const Catalog>(*record.epoch.catalog);
-    events_.handle_catalog(new_catalog_);
+    new_catalog = std::make_shared<const Catalog>(*record.epoch.catalog);
+    events_.handle_catalog(new_catalog);
   }
+  std::vector<ApplyTask*> tasks;
+  for (std::size_t index = 0; index < replicas_.size(); ++index) {
+    Replica& replica = *replicas_[index];
+    if (record.is_load_commit_of(replica)) events_.handle_load_commit(replicas_[index], record.epoch);
+    if (replica.is_dropped() || record.commits_load() ||
+        !record.follows_position(replica.get_id(), submitted_positions_[index])) {
+      continue;
+    }
+    submitted_positions_[index] = record.epoch.position;
+    replica_set_.release_epochs(replica);
+    epoch.tasks.push_back(std::make_unique<ApplyTask>(
+        index, EpochApplication(record, epoch.pending.wal_position, new_catalog, replica),
+        epoch.unfinished_count));
+    tasks.push_back(epoch.tasks.back().get());
+  }
+  // The longest task determines the epoch's latency, so it starts first.
+  std::ranges::stable_sort(tasks, std::greater(), [](const ApplyTask* task) {
+    return task->application.get_record_bytes();
+  });
+  epoch.unfinished_count = tasks.size();
+  pipeline_->submit_tasks(tasks);
+}
+
+bool EpochApplier::record_results() {
+  const MonotonicTime now = context_.loop.get_time();
+  bool has_advanced = false;
+  for (; submitted_count_ > 0 && queue_.front().unfinished_count == 0; --submitted_count_) {
+    const PendingEpoch& pending = queue_.front().pending;
+    record_finished_tasks(queue_.front());
+    completed_epoch_ = pending.record.epoch.position.epoch;
+    context_.metrics.apply_latency.record_duration(now - pending.enqueue_time);
+    queue_.pop_front();
+    if (queue_.empty()) is_waiting_for_memory_ = false;
+    has_advanced = true;
+  }
+  for (std::size_t index = 0; index < submitted_count_; ++index) {
+    if (now < queue_[index].pending.enqueue_time + kLateEpochDelay && !is_waiting_for_memory())
+      break;
+    has_advanced |= record_finished_tasks(queue_[index]);
+  }
+  if (!has_advanced) return false;
   for (const ReplicaPtr& replica : replicas_) {
-    if (record.is_load_commit_of(*replica)) events_.handle_load_commit(replica, record.epoch);
-    if (replica->is_dropped() || !record.is_next_epoch_of(*replica)) continue;
-    tasks_.push_back({&replica, {record, queue_.front().wal_position, new_catalog_, *replica}});
+    replica_set_.release_epochs(*replica);
+    replica_set_.start_maintenance(replica);
   }
+  return true;
 }
 
-std::size_t EpochApplier::compute_helper_count() const {
-  std::size_t total_bytes = 0;
-  std::size_t max_bytes = 0;
-  for (const ReplicaTask& task : tasks_) {
-    total_bytes += task.application.get_record_bytes();
-    max_bytes = std::max(max_bytes, task.application.get_record_bytes());
-  }
-  // Queued epochs show that one thread does not keep up.
-  const std::size_t bytes_per_helper =
-      queue_.size() == 1 && replica_set_.get_shared().has_reading_workers()
-          ? kBytesPerHelperBesideWorkers
-          : kBytesPerHelper / std::min<std::size_t>(queue_.size(), 3);
-  return std::min((total_bytes - max_bytes) / bytes_per_helper, kMaxHelperCount);
-}
-
-void EpochApplier::run_tasks(WorkBudget& budget) {
-  const std::size_t helper_count = compute_helper_count();
-  if (helper_count > 0) {
-    ++context_.metrics.parallel_apply_round_count;
-    budget =
-        std::max(budget, replica_set_.get_shared().has_reading_workers() ? kLongRoundBudget
-                                                                         : kParallelRoundBudget);
-    // The longest task determines the epoch's latency, so it starts first.
-    std::ranges::stable_sort(tasks_, std::greater(), [](const ReplicaTask& task) {
-      return task.application.get_record_bytes();
-    });
-  }
-  const WorkBudget initial_budget = budget;
-  const std::size_t started_count =
-      run_parallel_steps(context_.loop, tasks_.size(), helper_count, budget,
-                         [this](std::size_t index) { return run_task_step(tasks_[index]); });
-  if (helper_count > 0)
-    replica_set_.request_maintenance_helpers(helper_count, initial_budget - budget);
-  for (const ReplicaTask& task : std::span(tasks_).first(started_count)) {
-    replica_set_.maintain_replica(*task.replica);
-  }
-  std::erase_if(tasks_, [&](const ReplicaTask& task) {
-    if (!task.application.is_done()) return false;
+bool EpochApplier::record_finished_tasks(const QueuedEpoch& epoch) {
+  const DeliveredEpoch& delivered = epoch.pending.record.epoch;
+  bool has_advanced = false;
+  for (const std::unique_ptr<ApplyTask>& task : epoch.tasks) {
+    Replica& replica = *replicas_[task->queue_index];
+    if (!task->is_done || replica.get_position() != delivered.previous) continue;
+    task->application.record_result();
     ++context_.metrics.applied_epoch_count;
-    if (queue_.front().record.epoch.is_digest_epoch) events_.handle_digest_epoch(**task.replica);
-    return true;
-  });
-  if (helper_count > 0 && tasks_.empty()) budget = 0;  // One parallel round per iteration.
-}
-
-bool EpochApplier::try_charge_step(const Partition& partition) {
-  if (!is_waiting_for_memory_ &&
-      context_.memory_guard.try_charge_apply_step(partition, kStepBudget))
-    return true;
-  is_waiting_for_memory_ = true;
-  return false;
-}
-
-bool EpochApplier::run_task_step(ReplicaTask& task) {
-  Replica& replica = **task.replica;
-  EpochApplication& application = task.application;
-  const EpochApplication::Step step = application.get_next_step();
-  if (application.allocates_memory(step) && !try_charge_step(replica.get_partition())) return false;
-  std::unique_lock lock(replica.get_partition().get_latch(), std::defer_lock);
-  if (EpochApplication::needs_latch(step) && !lock.try_lock()) return false;
-  application.run_step(step, kStepBudget, [this] {
-    return context_.memory_guard.get_maintenance_limits(replica_set_.get_replicas().size());
-  });
-  if (!application.is_done()) return true;
-  replica_set_.advance_horizon(replica);
-  return false;
+    if (delivered.is_digest_epoch) events_.handle_digest_epoch(replica);
+    has_advanced = true;
+  }
+  return has_advanced;
 }
 
 }  // namespace epochgraph::storage

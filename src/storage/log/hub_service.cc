@@ -30,7 +30,8 @@ void HubService::start_service() {
 void HubService::handle_page_request(ServerId sender, const EdgePageRequest& request) const {
   const Replica* replica = replica_set_.find_replica(request.query.partition);
   if (replica == nullptr) return;
-  const Snapshot snapshot = replica->get_partition().get_latest_snapshot();
+  const PartitionLock partition = replica->lock_partition();
+  const Snapshot snapshot = partition->get_latest_snapshot();
   if (std::optional<EdgePage> page = read_edge_page(snapshot, request.query, kPageBudget))
     context_.messenger.send_message(sender, EdgePageReply{request.request_id, *std::move(page)});
 }
@@ -42,12 +43,12 @@ void HubService::send_statistics() {
   std::vector<HubCandidate> candidates;
   CatalogPtr catalog;
   for (const auto& [partition_id, replica] : replica_set_.get_replicas()) {
-    Partition& partition = replica->get_partition();
-    const std::vector<HubCandidate> nodes = partition.take_hub_candidates();
-    const std::vector<FragmentLoad> loads = partition.take_fragment_loads(kMaxLoadCount);
+    const PartitionLock partition = replica->lock_partition();
+    const std::vector<HubCandidate> nodes = partition->take_hub_candidates();
+    const std::vector<FragmentLoad> loads = partition->take_fragment_loads(kMaxLoadCount);
     // A replica that is catching up applies faster than events arrive.
     if (!replica->is_serving()) continue;
-    catalog = partition.get_latest_snapshot().get_catalog();
+    catalog = partition->get_latest_snapshot().get_catalog();
     if (catalog->cluster_version < kFourthClusterVersion) continue;
     candidates.insert(candidates.end(), nodes.begin(), nodes.end());
     for (const FragmentLoad& load : loads)

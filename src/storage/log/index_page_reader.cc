@@ -16,7 +16,8 @@ std::optional<IndexPage> read_index_page(const ReplicaSet& replica_set,
                                          const IndexPageRequest& request) {
   const Replica* replica = replica_set.find_replica(request.partition);
   if (replica == nullptr || replica->get_applied_epoch() < request.min_epoch) return std::nullopt;
-  const Snapshot snapshot = replica->get_partition().get_latest_snapshot();
+  const PartitionLock partition = replica->lock_partition();
+  const Snapshot snapshot = partition->get_latest_snapshot();
   const LabelId label = request.property.label;
   const PropertyId property = request.property.property;
   Result<ScanCursor> cursor =

@@ -22,8 +22,9 @@ class IndexScrubber {
   };
 
   void start_round();
-  void post_slice();
-  void run_slice();
+  // The first job runs on another thread. Its result is the number of elements that remain.
+  void start_slices();
+  void finish_slices(PartitionId partition, const Result<std::uint64_t>& remaining_count);
 
   EventLoop& loop_;
   const ReplicaSet& replica_set_;

@@ -39,8 +39,10 @@ struct LoggedEpoch {
            epoch.catalog->load->commit_epoch == epoch.position.epoch;
   }
   bool follows_replica(const Replica& replica) const {
-    return replica.get_position() == epoch.previous &&
-           std::ranges::binary_search(partitions, replica.get_id());
+    return follows_position(replica.get_id(), replica.get_position());
+  }
+  bool follows_position(PartitionId partition, const EpochPosition& position) const {
+    return position == epoch.previous && std::ranges::binary_search(partitions, partition);
   }
   std::string_view find_slice(PartitionId partition) const {
     const auto slice = std::ranges::find(epoch.slices, partition, &PartitionSlice::partition);

@@ -104,7 +104,7 @@ void ProgressReporter::send_statistics() {
   send_position();
   ReplicaStatistics statistics{.digests = std::exchange(digests_, {})};
   for (const auto& [partition, replica] : replica_set_.get_replicas()) {
-    const std::vector<IndexStatistics> indexes = replica->get_partition().take_index_statistics();
+    const std::vector<IndexStatistics> indexes = replica->lock_partition()->take_index_statistics();
     // A replica that is catching up applies faster than events arrive.
     if (!replica->is_serving()) continue;
     statistics.indexes.insert(statistics.indexes.end(), indexes.begin(), indexes.end());

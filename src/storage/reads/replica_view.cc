@@ -7,11 +7,8 @@ namespace epochgraph::storage {
 ReplicaView::ReplicaView(SharedReplicas& shared, EventLoop& loop, Task on_progress)
     : shared_(shared),
       on_progress_(std::move(on_progress)),
-      state_(shared.register_reader([this, &loop] {
-        Task task = [this] { on_progress_(); };
-        &loop == &shared_.main_loop_ ? loop.defer_task(std::move(task))
-                                     : loop.post_task(std::move(task));
-      })) {}
+      state_(shared.register_reader(
+          [this, &loop] { loop.post_task([this] { on_progress_(); }); })) {}
 
 void ReplicaView::refresh_directory() {
   if (directory_version_ == shared_.directory_version_) return;
@@ -43,9 +40,10 @@ void ReplicaView::unpin_epoch(Epoch epoch) {
 }
 
 void ReplicaView::publish_min_pinned_epoch() {
-  state_.min_pinned_epoch.store(
-      pin_counts_.empty() ? SharedReplicas::kNoPin : pin_counts_.front().epoch,
-      std::memory_order_release);
+  const Epoch epoch = pin_counts_.empty() ? SharedReplicas::kNoPin : pin_counts_.front().epoch;
+  // Sequentially consistent: the writer sees the pin, or this reader sees the released epoch.
+  if (epoch != state_.min_pinned_epoch.load(std::memory_order_relaxed))
+    state_.min_pinned_epoch = epoch;
 }
 
 ReaderPin::ReaderPin(ReplicaView& view, Epoch epoch) : view_(view), epoch_(epoch) {

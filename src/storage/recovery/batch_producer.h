@@ -1,4 +1,4 @@
-// Serializes one pinned epoch of a replica into batches, in background slices and at a limited
+// Serializes one pinned epoch of a replica into batches, on another thread and at a limited
 // rate, while the replica goes on applying and answering.
 // Threads: the event loop's.
 #pragma once
@@ -13,7 +13,7 @@
 
 namespace epochgraph::storage {
 
-// Appends one slice's output to `batch`. Returns true after the last slice.
+// Appends one slice's output to `batch`, under a PartitionLock. Returns true after the last slice.
 using SliceWriter = absl::AnyInvocable<bool(std::string& batch, WorkBudget budget)>;
 
 // Writes batches in the format of checkpoint_file.h.
@@ -32,17 +32,22 @@ class BatchProducer {
   bool is_producing() const { return handler_ != nullptr; }
   // From now on, ignores the rate limiter.
   void stop_pacing();
-  Replica& get_replica() const { return pin_.get_replica(); }
+  Replica& get_replica() const { return state_->pin.get_replica(); }
 
  private:
-  void post_slice();
-  void run_slice();
+  // Running slices keep it alive, also after the producer's end.
+  struct State {
+    EpochPin pin;
+    SliceWriter writer;
+    std::string batch;
+  };
+
+  void start_slices();
+  void finish_slices(std::size_t previous_size, bool is_last);
 
   EventLoop& loop_;
   RateLimiter& rate_limiter_;
-  EpochPin pin_;
-  SliceWriter writer_;
-  std::string batch_;
+  std::shared_ptr<State> state_;
   BatchHandler handler_;
   bool is_paced_ = true;
   OwnedTimer pacing_timer_;

@@ -49,7 +49,7 @@ Checkpointer::Checkpointer(StorageContext& context, const ReplicaSet& replica_se
 std::uint64_t Checkpointer::compute_graph_bytes() const {
   std::uint64_t graph_bytes = 0;
   for (const auto& [partition, replica] : replica_set_.get_replicas()) {
-    graph_bytes += replica->get_partition().get_statistics().graph_used_bytes;
+    graph_bytes += replica->lock_partition()->get_graph_used_bytes();
   }
   return graph_bytes;
 }

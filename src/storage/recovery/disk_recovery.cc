@@ -218,7 +218,7 @@ void DiskRecovery::release_optional_memory() {
 }
 
 void DiskRecovery::publish_replica(const ReplicaPtr& replica) {
-  replica_set_.advance_horizon(*replica);
+  replica->advance_horizon(replica_set_.get_horizon());
   replica_set_.insert_replica(replica);
   replica_set_.maintain_replica(replica);
 }
@@ -228,17 +228,21 @@ void DiskRecovery::replay_on_loop() {
   for (int count = 0; count < kStepsPerSlice && delay == Duration() && !cursors_.empty(); ++count) {
     auto& [partition, cursor] = *cursors_.begin();
     const ReplicaPtr& replica = replicas_.at(partition);
-    // Readers of other partitions may hold the shared replicated values, and then this latch.
-    const bool has_replicated_work = replica->get_partition().has_replicated_work();
-    std::unique_lock lock(replica->get_partition().get_latch(), std::defer_lock);
-    if (!has_replicated_work && !lock.try_lock()) {
-      delay = kLatchRetryDelay;
-      break;
+    ReplayBatch::StepResult result{};
+    {
+      const PartitionLock locked = replica->lock_partition();
+      // Readers of other partitions may hold the shared replicated values, and then this latch.
+      std::unique_lock lock(locked->get_latch(), std::defer_lock);
+      if (!locked->has_replicated_work() && !lock.try_lock()) {
+        delay = kLatchRetryDelay;
+        break;
+      }
+      result = last_batch_->run_step(*replica, cursor, context_.memory_guard);
+      if (result == ReplayBatch::StepResult::kAppliedEpoch) {
+        replica_set_.release_epochs(*replica);
+        replica_set_.free_released_epochs(*replica);
+      }
     }
-    const ReplayBatch::StepResult result =
-        last_batch_->run_step(*replica, cursor, context_.memory_guard);
-    if (result == ReplayBatch::StepResult::kAppliedEpoch) replica_set_.advance_horizon(*replica);
-    if (lock) lock.unlock();
     replica_set_.maintain_replica(replica);
     if (result == ReplayBatch::StepResult::kDone) cursors_.erase(cursors_.begin());
     if (result == ReplayBatch::StepResult::kOutOfMemory) {

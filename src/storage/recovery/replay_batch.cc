@@ -24,6 +24,7 @@ ReplayBatch::StepResult ReplayBatch::run_step(Replica& replica, Cursor& cursor,
   application.run_step(step, kStepBudget,
                        [&] { return guard.get_maintenance_limits(replica_count); });
   if (!application.is_done()) return StepResult::kProgressed;
+  application.record_result();
   replica.record_wal_sync(pending.wal_position);
   cursor = {cursor.entry_index + 1};
   return StepResult::kAppliedEpoch;
@@ -49,6 +50,7 @@ bool ReplayBatch::run_steps(Replica& replica, Cursor& cursor, MemoryGuard& guard
     limits = guard.charge_maintenance_step(kMaintenanceStepBudget, replica_count);
     partition.run_maintenance_step(kMaintenanceStepBudget, limits);
   }
+  replica.publish_partition_state();
   // The replay's update rates say nothing about the stream's.
   partition.take_hub_candidates();
   return partition.get_statistics().graph_bytes >= old_graph_bytes + MemoryRegion::kBytes;

@@ -36,8 +36,10 @@ void apply_logged_epoch(const LoggedEpoch& record, Replica& replica) {
       epoch.catalog ? std::make_shared<const Catalog>(*epoch.catalog) : nullptr;
   // An export needs no indexes.
   const MaintenanceLimits limits{.spare_bytes = 0};
-  for (storage::EpochApplication application(record, {}, catalog, replica); !application.is_done();)
+  storage::EpochApplication application(record, {}, catalog, replica);
+  while (!application.is_done())
     application.run_step(application.get_next_step(), kStepBudget, [&] { return limits; });
+  application.record_result();
   replica.record_wal_sync({});
   replica.advance_horizon(epoch.position.epoch);
   partition.release_expired_versions();
