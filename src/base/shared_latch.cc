@@ -59,7 +59,10 @@ bool SharedLatch::wait_for_writer(ReaderSlot& slot, bool may_sleep) {
   const auto is_unlocked = [this] { return !is_locked_.load(); };
   do {
     ++slot.sequence;
-    if (!spin_until(is_unlocked, may_sleep ? kReaderSpinTimeout : kReaderTryTimeout)) {
+    // A writer that has not taken the last conflict is probably preempted.
+    const Duration try_timeout =
+        has_conflict_.load(std::memory_order_relaxed) ? Duration() : kReaderTryTimeout;
+    if (!spin_until(is_unlocked, may_sleep ? kReaderSpinTimeout : try_timeout)) {
       if (!may_sleep) {
         ++counts.conflict_count;
         has_conflict_.store(true, std::memory_order_relaxed);

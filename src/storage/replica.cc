@@ -32,7 +32,10 @@ Replica::Replica(std::unique_ptr<Partition> partition, const RetainedEpoch& star
 void Replica::publish_partition_state() {
   graph_bytes_.store(partition_->estimate_checkpoint_bytes(), std::memory_order_relaxed);
   prepared_epoch_.store(partition_->get_prepared_epoch(), std::memory_order_relaxed);
-  publish_epoch(readable_.applied_epoch, partition_->get_applied_epoch());
+  const Snapshot snapshot = partition_->get_latest_snapshot();
+  if (snapshot.get_timestamp() != readable_.applied_time)
+    readable_.applied_time = snapshot.get_timestamp();
+  publish_epoch(readable_.applied_epoch, snapshot.get_epoch());
 }
 
 void Replica::publish_maintenance_needs(const MaintenanceLimits& limits) {

@@ -35,6 +35,7 @@ struct ReadableEpochs {
   std::atomic<Epoch> oldest_epoch;
   std::atomic<Epoch> durable_epoch;
   std::atomic<Epoch> applied_epoch;
+  std::atomic<TimestampMs> applied_time = 0;  // Of `applied_epoch`, or of its successor.
   std::atomic<bool> is_serving = false;
   std::atomic<bool> is_disputed = false;
 };

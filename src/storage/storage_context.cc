@@ -30,6 +30,8 @@ void ReadMetrics::append_samples(MetricSamples& samples) const {
                  forwarded_read_count);
   append_counter(samples, "held_reads", "Sub-requests that waited for their epoch.",
                  held_read_count);
+  append_counter(samples, "suspended_reads", "Times that a sub-request waited for a write latch.",
+                 suspended_read_count);
   append_counter(samples, "backlogged_reads",
                  "Sub-requests that waited because the node was saturated.", backlogged_read_count);
   append_counter(samples, "background_reads",

@@ -39,6 +39,7 @@ struct ReadMetrics {
   std::uint64_t read_count = 0;
   std::uint64_t forwarded_read_count = 0;
   std::uint64_t held_read_count = 0;
+  std::uint64_t suspended_read_count = 0;
   std::uint64_t backlogged_read_count = 0;
   std::uint64_t background_read_count = 0;
   std::uint64_t refused_read_count = 0;

@@ -75,6 +75,12 @@ void OperatorQueue::save_active_row(const Frame& frame) {
   active_row_.append_row(frame, slots_);
 }
 
+PartitionId OperatorQueue::get_next_partition() const {
+  if (has_active_row()) return progress_.partition;
+  const std::size_t index = source_ == kNoSlot ? dequeued_count_ : rows_.get_row_count() - 1;
+  return get_partition(rows_.get_row(index).back());
+}
+
 // Taking the newest row keeps loops depth-first.
 void OperatorQueue::dequeue_row(Frame& frame) {
   GRAPH_CHECK(dequeued_count_ < rows_.get_row_count(), "operator {} has no queued row",
@@ -113,8 +119,10 @@ void OperatorQueue::append_prefetch_keys(LocalPartitions& partitions, const Fram
   const std::size_t key_count = is_global ? 1 : prefetched_count_;
   for (std::size_t offset = 1; offset <= key_count; ++offset) {
     const std::span<const Value> row = rows_.get_row(row_count - offset);
+    const Snapshot* const snapshot = partitions.try_find_snapshot(get_partition(row.back()));
+    if (snapshot == nullptr) continue;
     PrefetchKey& key = keys.emplace_back();
-    key.snapshot = partitions.find_snapshot(get_partition(row.back()));
+    key.snapshot = snapshot;
     key.node = (is_global ? frame[source_] : row[column]).get_node_key();
     key.list = list;
     key.has_filters = has_filters;

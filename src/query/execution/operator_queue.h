@@ -48,6 +48,8 @@ class OperatorQueue {
   // Returns true if any row was suspended. The queue must then have no other rows.
   bool resume_rows();
 
+  // Of the row that load_next_row would load.
+  PartitionId get_next_partition() const;
   // Loads the active row into `frame`, or else removes the next row and starts its progress.
   void load_next_row(Frame& frame) {
     has_active_row() ? load_active_row(frame) : dequeue_row(frame);

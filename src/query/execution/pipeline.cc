@@ -132,7 +132,7 @@ const Snapshot* Pipeline::find_copy_snapshot() {
   LocalPartitions& partitions = *context_.partitions;
   const PartitionId target = partitions.get_target();
   const Snapshot* snapshot =
-      partitions.find_snapshot(context_.plan->partition_groups[target.value]);
+      partitions.try_find_snapshot(context_.plan->partition_groups[target.value]);
   return snapshot != nullptr ? snapshot : partitions.find_snapshot(target);
 }
 

@@ -29,6 +29,8 @@ class Pipeline {
   // Until the next start(), a row with a long evaluation continues on the coordinator. Only for the
   // stage that the coordinator is running.
   void forward_long_rows() { forwards_long_rows_ = true; }
+  // run then returns false instead of waiting for a writer. See LocalPartitions::try_latch.
+  void pause_at_latches() { pauses_at_latches_ = true; }
   void replace_sink(Sink* sink) { sink_ = sink; }
   void clear();
 
@@ -114,6 +116,7 @@ class Pipeline {
   const Stage* stage_ = nullptr;
   Sink* sink_ = nullptr;
   bool forwards_long_rows_ = false;
+  bool pauses_at_latches_ = false;
   // The last expression that was too long, and for how many consecutive rows.
   const PlanExpression* long_expression_ = nullptr;
   std::uint32_t long_row_count_ = 0;

@@ -91,9 +91,14 @@ bool Pipeline::BatchRunner::try_load_owned_nodes(const LoadNodeOperator& load,
     const ReadLatchScope latch_scope;
     std::size_t local_count = 0;
     for (; row < keys.size() && local_count < kPrefetchCount; ++row) {
-      if (const Snapshot* snapshot = partitions.find_snapshot(catalog.get_owner(keys[row]))) {
+      const PartitionId owner = catalog.get_owner(keys[row]);
+      if (const Snapshot* snapshot = partitions.try_find_snapshot(owner)) {
         local_keys[local_count] = {snapshot, keys[row]};
         local_rows[local_count++] = row;
+      } else if (partitions.has_snapshot(owner)) {
+        // A writer has the latch. The rows then wait in their queue.
+        context_.node_count = initial_node_count;
+        return false;
       } else {
         remote_rows[remote_count++] = static_cast<std::uint16_t>(row);
       }

@@ -66,13 +66,14 @@ class FragmentExecution::Implementation final : public PipelineHost {
 
   void begin_run(WorkBudget work_budget, bool shares_prefetching) {
     slice_budget_ = remaining_budget_ = std::max<WorkBudget>(work_budget, 1);
+    partitions_.begin_slice();
     pipeline_.get_scheduler().share_prefetching(shares_prefetching);
   }
 
   // Returns true if the run is not over, and continues after take_prefetch_keys.
   bool continue_run() {
     const ValueLimitScope limit_scope(context_.settings.get_value_limits());
-    while (!is_done_ && remaining_budget_ > 0) {
+    while (!is_done_ && remaining_budget_ > 0 && !is_blocked()) {
       const WorkBudget step_budget = std::min(remaining_budget_, kPageCheckInterval);
       context_.begin_slice(step_budget);
       run_guarded([&] { run_step(); });
@@ -109,6 +110,7 @@ class FragmentExecution::Implementation final : public PipelineHost {
   }
 
   bool is_done() const { return is_done_; }
+  bool is_blocked() const { return !is_done_ && partitions_.is_blocked(); }
   // False after an exception that may have left the state inconsistent.
   bool is_reusable() const { return is_reusable_; }
   WorkBudget get_slice_work() const { return slice_budget_ - remaining_budget_; }
@@ -197,6 +199,7 @@ class FragmentExecution::Implementation final : public PipelineHost {
     sink_ = start_sink(stage);
     pipeline_.start(stage, sink_);
     pipeline_.forward_long_rows();
+    pipeline_.pause_at_latches();
     if (next_stage_ != nullptr && stage.grouped_scan) start_group_selector(stage);
     reply_.push_back(static_cast<char>(ReplyKind::kRows));
     page_bytes_ = header.page_bytes;
@@ -473,6 +476,7 @@ void FragmentExecution::run_batch(std::span<FragmentExecution* const> executions
 }
 
 bool FragmentExecution::is_done() const { return implementation_->is_done(); }
+bool FragmentExecution::is_blocked() const { return implementation_->is_blocked(); }
 WorkBudget FragmentExecution::get_slice_work() const { return implementation_->get_slice_work(); }
 const Error* FragmentExecution::find_decline_reason() const {
   return implementation_->find_decline_reason();

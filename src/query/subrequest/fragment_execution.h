@@ -29,7 +29,8 @@ class Partition;
 class PartitionProvider {
  public:
   virtual ~PartitionProvider() = default;
-  // Returns the hosted partition `id` if it may serve reads at `epoch`, otherwise nullptr.
+  // Returns the hosted partition `id` if it may serve reads at `epoch`, otherwise nullptr. It
+  // retains `epoch` until the execution ends.
   virtual const Partition* find_partition(PartitionId id, Epoch epoch) = 0;
 };
 
@@ -71,6 +72,8 @@ class FragmentExecution {
   bool is_done() const;
   // The work of the last run(), in the units of its budget, which it may exceed.
   WorkBudget get_slice_work() const;
+  // True if the last run ended early, at a partition that a writer has latched.
+  bool is_blocked() const;
   // After run() returned true. Null unless this replica cannot serve the sub-request although
   // another may: it lacks an index or the fragment of a split node, or compiles another plan.
   const Error* find_decline_reason() const;

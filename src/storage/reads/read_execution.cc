@@ -36,6 +36,7 @@ Status ReadExecution::begin_read(const AcceptedRead& read, ReaderPin pin,
   read_ = read;
   target_ = {read.request.partition, snapshot.get_epoch(), snapshot.get_timestamp()};
   catalog_ = snapshot.get_catalog();
+  has_started_ = is_blocked_ = false;
   slice_count_ = 0;
   cpu_time_ = {};
   if (read.request.kind == ReadKind::kExport) {
@@ -53,14 +54,13 @@ Status ReadExecution::begin_read(const AcceptedRead& read, ReaderPin pin,
 }
 
 void ReadExecution::detach_read() {
-  if (slice_count_ == 0) {
+  if (slice_count_ == 0 && owned_payload_.empty()) {
     owned_payload_ = read_.request.payload;
     read_.request.payload = owned_payload_;
   }
 }
 
 bool ReadExecution::run_slice(WorkBudget work_budget) {
-  ++slice_count_;
   if (read_.request.kind == ReadKind::kSuppressionCount) {
     slice_work_ = 0;  // The read was charged for its payload.
     return true;
@@ -71,15 +71,24 @@ bool ReadExecution::run_slice(WorkBudget work_budget) {
     encoded_reply_ = exporter_->encode_page();
     return true;
   }
-  if (slice_count_ == 1) start_fragment();
+  if (!has_started_) start_fragment();
   const bool is_complete = fragment_.run(work_budget);
-  slice_work_ = fragment_.get_slice_work();
+  end_fragment_slice();
   return is_complete;
+}
+
+void ReadExecution::end_fragment_slice() {
+  slice_work_ = fragment_.get_slice_work();
+  is_blocked_ = fragment_.is_blocked();
+  if (!is_blocked_) ++slice_count_;
 }
 
 bool ReadExecution::run_export_slice(WorkBudget work_budget) {
   const ReadLatchScope latch_scope;
-  pin_->get_directory().find_replica(target_.partition)->get_partition().get_latch().hold_shared();
+  const Replica& replica = *pin_->get_directory().find_replica(target_.partition);
+  is_blocked_ = !replica.get_partition().get_latch().try_hold_shared();
+  if (is_blocked_) return false;
+  ++slice_count_;
   return exporter_->run_slice(work_budget);
 }
 
@@ -88,10 +97,7 @@ void ReadExecution::run_first_slices(std::span<const std::unique_ptr<ReadExecuti
   absl::InlinedVector<FragmentExecution*, FragmentExecution::kMaxBatchSize> fragments;
   for (const auto& execution : executions) fragments.push_back(&execution->fragment_);
   FragmentExecution::run_batch(fragments, work_budget);
-  for (const auto& execution : executions) {
-    execution->slice_count_ = 1;
-    execution->slice_work_ = execution->fragment_.get_slice_work();
-  }
+  for (const auto& execution : executions) execution->end_fragment_slice();
 }
 
 void ReadExecution::clear_read() {

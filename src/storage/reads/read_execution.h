@@ -39,7 +39,10 @@ class ReadExecution final : private PartitionProvider {
   bool run_slice(WorkBudget work_budget);
   // For a query, the first slice in two steps: start_fragment, then run_first_slices for several
   // reads together, before anything else runs on the event loop.
-  void start_fragment() { fragment_.start(read_.request.payload, target_, catalog_); }
+  void start_fragment() {
+    has_started_ = true;
+    fragment_.start(read_.request.payload, target_, catalog_);
+  }
   static void run_first_slices(std::span<const std::unique_ptr<ReadExecution>> executions,
                                WorkBudget work_budget);
   bool is_fragment_done() const { return fragment_.is_done(); }
@@ -52,6 +55,8 @@ class ReadExecution final : private PartitionProvider {
   const Error* find_decline_reason() const { return fragment_.find_decline_reason(); }
   const Catalog& get_catalog() const { return *catalog_; }
   std::size_t get_payload_bytes() const { return read_.request.payload.size(); }
+  // True if the last slice ended early, at a write latch. Such a slice does not count.
+  bool is_blocked() const { return is_blocked_; }
   std::int64_t get_slice_count() const { return slice_count_; }
   // The work of the last slice, in the units of its budget.
   WorkBudget get_slice_work() const { return slice_work_; }
@@ -62,11 +67,14 @@ class ReadExecution final : private PartitionProvider {
  private:
   const Partition* find_partition(PartitionId id, Epoch epoch) override;
   bool run_export_slice(WorkBudget work_budget);
+  void end_fragment_slice();
 
   AcceptedRead read_;
   FragmentTarget target_;
   CatalogPtr catalog_;
   std::string owned_payload_;
+  bool has_started_ = false;
+  bool is_blocked_ = false;
   std::int64_t slice_count_ = 0;
   WorkBudget slice_work_ = 0;
   Duration cpu_time_{};

@@ -96,13 +96,8 @@ void ReadReplier::send_error(const AcceptedRead& read, ReadStatus status, const 
 ReadReplier::AppliedEpoch ReadReplier::find_applied_epoch(PartitionId partition) {
   const Replica* replica = replicas_.get_directory().find_replica(partition);
   if (replica == nullptr) return {};
-  if (replica->get_readable_epochs().applied_epoch.load() != last_applied_.epoch) {
-    const ReadLatchScope latch_scope;
-    replica->get_partition().get_latch().hold_shared();
-    const Snapshot snapshot = replica->get_partition().get_latest_snapshot();
-    last_applied_ = {snapshot.get_epoch(), snapshot.get_timestamp()};
-  }
-  return last_applied_;
+  const ReadableEpochs& readable = replica->get_readable_epochs();
+  return {readable.applied_epoch, readable.applied_time};
 }
 
 void ReadReplier::send_reply(const AcceptedRead& read, ReadReply reply,

@@ -48,7 +48,6 @@ class ReadReplier {
   ReplicaView& replicas_;
   PlanCache& plan_cache_;
   ReadMetrics& metrics_;
-  AppliedEpoch last_applied_;  // Caches find_applied_epoch.
 };
 
 }  // namespace epochgraph::storage

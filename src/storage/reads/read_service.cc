@@ -30,9 +30,10 @@ bool can_join_batch(const ReadRequest& request) {
 }
 
 // The caller has pinned `epoch`, which keeps the snapshot's timestamp and catalog valid.
-Result<Snapshot> open_snapshot(const Partition& partition, Epoch epoch) {
+// Returns nothing while a writer has the latch.
+std::optional<Result<Snapshot>> try_open_snapshot(const Partition& partition, Epoch epoch) {
   const ReadLatchScope latch_scope;
-  partition.get_latch().hold_shared();
+  if (!partition.get_latch().try_hold_shared()) return std::nullopt;
   return partition.get_snapshot(epoch);
 }
 
@@ -58,7 +59,7 @@ ReadService::ReadService(ServerContext context, const StorageSettings& settings,
 
 void ReadService::append_samples(MetricSamples& samples) const {
   metrics_.append_samples(samples);
-  const std::size_t queued_count = backlog_.get_read_count() + scheduler_.get_read_count();
+  const std::size_t queued_count = backlog_.get_read_count() + scheduler_.get_read_count() + latch_waits_.get_read_count();
   samples.push_back({"storage_queued_reads", "Sub-requests in the backlog, and long ones.",
                      MetricType::kGauge, static_cast<double>(queued_count)});
 }
@@ -220,7 +221,12 @@ WorkBudget ReadService::start_read(AcceptedRead read, bool joins_batch) {
     request.epoch = replica->get_readable_epochs().applied_epoch;
     request.is_epoch_closed = true;
   }
-  const Result<Snapshot> snapshot = open_snapshot(replica->get_partition(), request.epoch);
+  const auto opened = try_open_snapshot(replica->get_partition(), request.epoch);
+  if (!opened) {
+    suspend_read(StoredRead{read, std::string(request.payload)});
+    return kRefusalCost;
+  }
+  const Result<Snapshot>& snapshot = *opened;
   // The epoch has just been released, or its number is in a gap between two epochs.
   if (!snapshot) return refuse_read(ReadStatus::kExpired);
   WorkBudget work =
@@ -245,12 +251,7 @@ WorkBudget ReadService::start_read(AcceptedRead read, bool joins_batch) {
   if (joins_batch) {
     batch_.emplace_back(std::move(execution))->start_fragment();
   } else if (request.priority == ReadPriority::kInteractive) {
-    const MonotonicTime start_time = context_.loop.get_time();
-    const bool is_complete = execution->run_slice(kReadSliceBudget);
-    execution->add_cpu_time(context_.loop.get_time() - start_time);
-    work += execution->get_slice_work();
-    is_complete ? finish_execution(std::move(execution), ReadStatus::kOk)
-                : queue_execution(std::move(execution));
+    work += run_first_slice(std::move(execution));
   } else {
     queue_execution(std::move(execution));
   }
@@ -335,7 +336,41 @@ void ReadService::retry_held_reads() {
   }
 }
 
+void ReadService::suspend_read(LatchWaitQueue::Entry entry) {
+  ++metrics_.suspended_read_count;
+  if (latch_waits_.try_add_entry(entry)) return;
+  if (auto* execution = std::get_if<ExecutionPtr>(&entry))
+    return finish_execution(std::move(*execution), ReadStatus::kOverloaded);
+  replier_.send_refusal(LatchWaitQueue::get_read(entry), ReadStatus::kOverloaded);
+}
+
+void ReadService::resume_read(LatchWaitQueue::Entry& entry) {
+  const bool has_expired = context_.loop.get_time() >= LatchWaitQueue::get_read(entry).deadline;
+  if (auto* stored = std::get_if<StoredRead>(&entry)) {
+    if (has_expired) return replier_.send_refusal(stored->read, ReadStatus::kTimedOut);
+    if (!try_admit_read(stored->bind_payload())) hold_read(stored->read);
+    return;
+  }
+  auto& execution = std::get<ExecutionPtr>(entry);
+  if (has_expired) return finish_execution(std::move(execution), ReadStatus::kTimedOut);
+  run_first_slice(std::move(execution));
+}
+
+WorkBudget ReadService::run_first_slice(ExecutionPtr execution) {
+  const MonotonicTime start_time = context_.loop.get_time();
+  const bool is_complete = execution->run_slice(kReadSliceBudget);
+  execution->add_cpu_time(context_.loop.get_time() - start_time);
+  const WorkBudget work = execution->get_slice_work();
+  is_complete ? finish_execution(std::move(execution), ReadStatus::kOk)
+              : queue_execution(std::move(execution));
+  return work;
+}
+
 void ReadService::queue_execution(ExecutionPtr execution) {
+  if (execution->is_blocked()) {
+    execution->detach_read();
+    return suspend_read(std::move(execution));
+  }
   if (!scheduler_.has_capacity_for(*execution)) {
     return finish_execution(std::move(execution), ReadStatus::kOverloaded);
   }

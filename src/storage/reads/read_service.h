@@ -2,6 +2,7 @@
 // The first slices of one iteration share a work budget. Further reads wait in a ReadBacklog, so
 // that apply and progress reports run every few milliseconds at any rate of reads.
 // Small reads that arrive in one iteration start in batches, whose cache misses overlap.
+// A read that meets a write latch waits in a LatchWaitQueue, and does not block the loop.
 // Threads: the event loop's.
 #pragma once
 
@@ -14,6 +15,7 @@
 #include <vector>
 
 #include "query/plan/plan_compiler.h"
+#include "storage/reads/latch_wait_queue.h"
 #include "storage/reads/read_backlog.h"
 #include "storage/reads/read_replier.h"
 #include "storage/reads/slice_scheduler.h"
@@ -61,6 +63,11 @@ class ReadService final : public LocalReader {
   void retry_held_reads();
   // Abandons queued reads whose deadline has passed, and releases dropped replicas.
   void run_periodic_tasks();
+  // Returns the work.
+  WorkBudget run_first_slice(ExecutionPtr execution);
+  void suspend_read(LatchWaitQueue::Entry entry);
+  void resume_read(LatchWaitQueue::Entry& entry);
+  // After a slice that was incomplete, or before the first one.
   void queue_execution(ExecutionPtr execution);
   void send_deferral(const AcceptedRead& read);
   void remove_cancelled_reads();
@@ -92,6 +99,7 @@ class ReadService final : public LocalReader {
   std::size_t held_bytes_ = 0;  // Also of the reads that wait for a plan.
   OwnedTimer hold_timer_;
 
+  LatchWaitQueue latch_waits_{context_.loop, [this](auto& entry) { resume_read(entry); }};
   SliceScheduler scheduler_;
   // The sender and the id of each read in `scheduler_`, other than the branches of forwarded reads.
   absl::flat_hash_set<std::pair<ServerId, std::uint64_t>> deferred_reads_;

@@ -108,6 +108,8 @@ WorkBudget SliceScheduler::run_next_slice(std::deque<ExecutionPtr>& queue) {
   execution->add_cpu_time(loop_.get_time() - now);
   if (is_complete) {
     on_end_(std::move(execution), ReadStatus::kOk);
+  } else if (execution->is_blocked()) {
+    queue.push_back(std::move(execution));
   } else if (&queue == &short_reads_ && execution->get_slice_count() >= kMaxShortSliceCount) {
     if (!execution->get_read().request.is_branch() &&
         std::cmp_less(long_reads_.size(), settings_.max_background_reads)) {
