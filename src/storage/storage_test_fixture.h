@@ -10,6 +10,7 @@
 #include "rpc/read_messages.h"
 #include "simulator/simulator.h"
 #include "storage/fake_sequencer.h"
+#include "storage/reads/replica_view.h"
 #include "storage/storage_server.h"
 
 namespace epochgraph::storage {
@@ -125,6 +126,13 @@ class StorageTest : public testing::Test {
                                       }))
           << "partition " << id.value;
     }
+  }
+
+  // Valid while the server keeps the replica.
+  const Replica& find_replica(ServerId server, PartitionId partition) {
+    ReplicaView view(storage_servers_.at(server)->get_shared_replicas(),
+                     simulator_.get_server(server).get_loop(), [] {});
+    return *view.get_directory().find_replica(partition);
   }
 
   double get_metric(ServerId server, std::string_view name) {

@@ -13,6 +13,7 @@ constexpr int kRetryRoundTrips = 3;
 constexpr Duration kMinRetryDelay = 2ms;
 constexpr Duration kMaxRetryDelay = 50ms;
 constexpr Duration kSecondWitnessTimeout = 16ms;
+constexpr Duration kOverloadedRoundTrip = 20ms;
 constexpr Duration kIsolationTimeout = 500ms;
 // Two clocks drift apart by at most 0.1%, twice the largest rate at which Linux slews one.
 constexpr std::int64_t kDriftDivisor = 1000;
@@ -179,7 +180,11 @@ void PauseDetector::start_round_if_due() {
   }
   const auto second = std::ranges::find_if(
       witnesses_, [&](ServerId server) { return are_independent(witnesses_[0], server); });
-  if (second == witnesses_.end() || is_second_witness_silent_) {
+  if (storage_round_trip_time_ > kOverloadedRoundTrip && now >= next_overload_round_time_) {
+    // The sequencers run no queries. All gateways share them, so they get only some of the rounds.
+    next_overload_round_time_ = now + kOverloadedRoundTrip / 2;
+    send_requests(witnesses_);
+  } else if (second == witnesses_.end() || is_second_witness_silent_) {
     send_requests(std::array{witnesses_[0]});
   } else {
     send_requests(std::array{witnesses_[0], *second});
@@ -227,6 +232,11 @@ void PauseDetector::handle_reply(ServerId sender, const UptimeReply& reply) {
   witness_round = std::max(witness_round, round);
   const Duration round_trip_time =
       context_.loop.get_time().time_since_epoch() - reply.request.send_time;
+  const bool is_sequencer = catalog_->topology.find_server(sender)->is_sequencer;
+  if (!is_sequencer) {
+    storage_round_trip_time_ +=
+        (std::min(round_trip_time, kMaxRetryDelay) - storage_round_trip_time_) / 8;
+  }
   const std::optional<std::uint64_t> independent_round = find_independent_round(sender);
   // A witness behind a slow link would delay each query, so it counts as silent.
   if (independent_round >= round &&
@@ -237,7 +247,7 @@ void PauseDetector::handle_reply(ServerId sender, const UptimeReply& reply) {
   answered_round_ = std::max(answered_round_, round);
   round_trip_time_ += (std::min(round_trip_time, kMaxRetryDelay) - round_trip_time_) / 8;
   // All gateways share the sequencers, so those are asked only after a delay.
-  if (!catalog_->topology.find_server(sender)->is_sequencer) {
+  if (!is_sequencer) {
     std::rotate(witnesses_.begin(), witness, witness + 1);
   }
   const std::uint64_t proven_round =

@@ -93,6 +93,8 @@ class PauseDetector {
   std::uint64_t watched_round_ = 0;  // 0 once needed_round_ is verified.
   TimerId retry_timer_;
   Duration round_trip_time_{};  // A moving average.
+  Duration storage_round_trip_time_{};  // Likewise, but also of late replies.
+  MonotonicTime next_overload_round_time_;
   // The sum of the watched round's retry delays, so a stall of this process does not count.
   Duration silence_{};
   int retry_count_ = 0;

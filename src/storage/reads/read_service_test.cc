@@ -4,6 +4,7 @@
 
 #include "model/export_format.h"
 #include "model/record.h"
+#include "query/coordinator/query_execution.h"
 #include "query/planner/planner.h"
 #include "query/subrequest/wire_format.h"
 #include "storage/reads/read_backlog.h"
@@ -62,6 +63,38 @@ TEST_F(ReadServiceTest, DeclinesASubRequestOfAnotherPlan) {
   };
   EXPECT_EQ(send_plan_hash(plan->plan_hash + 1), ReadStatus::kDeclined);
   EXPECT_EQ(send_plan_hash(plan->plan_hash), ReadStatus::kOk);
+}
+
+TEST_F(ReadServiceTest, ServesOtherReadsWhileAPartitionIsLatched) {
+  start_cluster();
+  run_workload(3);
+  const PartitionId latched = get_hub_partition();
+  const PartitionId other(1 - latched.value);
+  QueryExecution query(settings_.query);
+  query.start(*compile_plan("MATCH (:Item {id: 0})-[:LINK]->(b) RETURN count(b.weight), count(*)",
+                            std::make_shared<Catalog>(log_.catalog), {}),
+              {}, {log_.closed_epoch});
+  ASSERT_EQ(query.run(100'000), ExecutionState::kWaiting);
+  const std::string payload(query.get_new_requests()[0].bytes);
+  const auto send_query = [&] {
+    return send_read(kServer, {.partition = latched, .epoch = log_.closed_epoch, .payload = payload});
+  };
+  const std::string expected_payload = wait_for_reply(send_query()).payload;
+
+  // The query starts at the first partition, and continues at the second.
+  for (const auto& [blocked, readable] : {std::pair(latched, other), std::pair(other, latched)}) {
+    const double initial_count = get_metric(kServer, "storage_suspended_reads_total");
+    std::unique_lock lock(find_replica(kServer, blocked).get_partition().get_latch());
+    const std::uint64_t id = send_query();
+    simulator_.scheduler.run_for(5ms);
+    EXPECT_EQ(wait_for_reply(send_read(kServer, {.partition = readable, .epoch = log_.closed_epoch}))
+                  .status,
+              ReadStatus::kOk);
+    EXPECT_FALSE(replies_.contains(id));
+    EXPECT_GT(get_metric(kServer, "storage_suspended_reads_total"), initial_count);
+    lock.unlock();
+    EXPECT_EQ(wait_for_reply(id).payload, expected_payload);
+  }
 }
 
 TEST_F(ReadServiceTest, HoldsReadUntilItsEpochIsApplied) {
