@@ -232,10 +232,7 @@ bool Subscription::has_disk_space(std::uint64_t byte_count) const {
 bool Subscription::try_charge_disk(Epoch epoch, std::uint64_t epoch_bytes,
                                    const EpochDelivery& delivery) {
   if (epoch_bytes == 0 || is_buffering_) return true;
-  if (is_blocking_close(epoch, delivery) || has_disk_space(epoch_bytes)) {
-    context_.disk.record_written_bytes(epoch_bytes);
-    return true;
-  }
+  if (is_blocking_close(epoch, delivery) || has_disk_space(epoch_bytes)) return true;
   // Each further attempt learns the horizon, up to which checkpoints release the WAL.
   deferred_epoch_ = delivery.committed_epoch;
   context_.waits.record_wait(WaitingWork::kCatchUp);

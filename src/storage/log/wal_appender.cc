@@ -90,6 +90,8 @@ void WalAppender::write_records(const std::shared_ptr<std::vector<std::string>>&
         context_.metrics.wal_sync_time += sync_time;
         context_.metrics.sync_latency.record_duration(sync_time);
         context_.metrics.wal_written_bytes += position.byte_offset - synced_position_.byte_offset;
+        // Not earlier: a measurement before the write would cancel the charge.
+        context_.disk.record_written_bytes(position.byte_offset - synced_position_.byte_offset);
         synced_position_ = position;
         is_syncing_ = false;
         if (is_sync_requested_) start_sync();
