@@ -62,8 +62,7 @@ Status ClientDistributor::listen_for_http(const std::string& address) {
 
 Status ClientDistributor::listen_for_bolt(const std::string& address) {
   return acceptor_.listen_on(address, kBoltAuthenticationTimeout, [this](FileDescriptor socket) {
-    pass_socket(balancer_.select_worker(), &ClientServers::bolt,
-                std::move(socket));
+    pass_socket(balancer_.select_worker(), &ClientServers::bolt, std::move(socket));
   });
 }
 
@@ -114,8 +113,9 @@ void ClientDistributor::sample_loads() {
         const CpuSample previous = std::exchange(cpu_samples_[loads_.size()], sample);
         const std::chrono::duration<double> elapsed = sample.time - previous.time;
         const bool is_saturated = sample.idle_time - previous.idle_time < kMinIdleShare * elapsed;
-        loads_.push_back({is_saturated ? 1 : (sample.cpu_time - previous.cpu_time) / elapsed,
-                          servers.http.count_active_connections() + servers.bolt.count_active_connections()});
+        loads_.push_back(
+            {is_saturated ? 1 : (sample.cpu_time - previous.cpu_time) / elapsed,
+             servers.http.count_active_connections() + servers.bolt.count_active_connections()});
       },
       [this] {
         const std::size_t previous_count = balancer_.get_active_count();

@@ -63,8 +63,8 @@ void MaintenanceScheduler::start_rounds() {
       1 + (context_.loop.get_time() - busy_start_time_) / kBusyTimePerThread, thread_limit_);
   for (; round_count_ < target_count && !queue_.empty(); ++round_count_) {
     const std::size_t share_count = target_count - round_count_;
-    const auto end = queue_.begin() + static_cast<std::ptrdiff_t>(
-                                          (queue_.size() + share_count - 1) / share_count);
+    const auto end = queue_.begin() +
+                     static_cast<std::ptrdiff_t>((queue_.size() + share_count - 1) / share_count);
     const auto replicas = std::make_shared<const std::vector<ReplicaPtr>>(queue_.begin(), end);
     queue_.erase(queue_.begin(), end);
     run_for_result(

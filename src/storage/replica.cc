@@ -18,7 +18,8 @@ void publish_epoch(std::atomic<Epoch>& published, Epoch epoch) {
 }  // namespace
 
 Replica::Replica(std::unique_ptr<Partition> partition, const RetainedEpoch& start)
-    : partition_(std::move(partition)), history_{{start, partition_->get_latest_snapshot().get_timestamp()}} {
+    : partition_(std::move(partition)),
+      history_{{start, partition_->get_latest_snapshot().get_timestamp()}} {
   GRAPH_CHECK(partition_->get_applied_epoch() == start.position.epoch,
               "partition is at epoch {}, expected {}", partition_->get_applied_epoch(),
               start.position.epoch);
@@ -157,7 +158,8 @@ void Replica::release_epochs(Epoch horizon) {
 
 void Replica::advance_horizon(Epoch horizon) {
   release_epochs(horizon);
-  if (get_oldest_epoch() > partition_->get_horizon()) partition_->advance_horizon(get_oldest_epoch());
+  if (get_oldest_epoch() > partition_->get_horizon())
+    partition_->advance_horizon(get_oldest_epoch());
 }
 
 }  // namespace epochgraph::storage

@@ -43,8 +43,8 @@ void ReadMetrics::append_samples(MetricSamples& samples) const {
 void StorageMetrics::append_samples(MetricSamples& samples) const {
   append_counter(samples, "applied_epochs", "Epochs applied, over all replicas.",
                  applied_epoch_count);
-  append_counter(samples, "parallel_apply_rounds", "Runs of apply on threads other than the main loop.",
-                 apply_thread_run_count);
+  append_counter(samples, "parallel_apply_rounds",
+                 "Runs of apply on threads other than the main loop.", apply_thread_run_count);
   append_counter(samples, "wal_written_bytes", "Bytes of WAL records written.", wal_written_bytes);
   append_counter(samples, "wal_syncs", "WAL group syncs.", wal_sync_count);
   append_counter(samples, "wal_sync_seconds", "Time from the start to the end of WAL group syncs.",

@@ -231,12 +231,16 @@ class StorageReaderTest : public testing::Test {
     return contexts_.back();
   }
 
-  // Appends one epoch at a time, and waits until every replica of the server has it.
-  void append_epoch(std::optional<Catalog> new_catalog = {}) {
+  void submit_epoch(std::optional<Catalog> new_catalog = {}) {
     const std::string events = make_epoch_events(log_.get_last_epoch() + 1);
-    const Epoch epoch = log_.append_epoch(parse_event_lines(events, log_.catalog.schema)->records,
-                                          std::move(new_catalog));
-    last_epoch_ = epoch;
+    last_epoch_ = log_.append_epoch(parse_event_lines(events, log_.catalog.schema)->records,
+                                    std::move(new_catalog));
+  }
+
+  // Waits until every replica of the server has the epoch.
+  void append_epoch(std::optional<Catalog> new_catalog = {}) {
+    submit_epoch(std::move(new_catalog));
+    const Epoch epoch = last_epoch_;
     const auto is_durable = [&] {
       const std::vector<ReplicaProgress>& replicas = log_.reports[kServer].replicas;
       return !replicas.empty() &&
@@ -303,6 +307,15 @@ TEST_F(StorageReaderTest, ReadsExactSnapshotsDuringApplyCheckpointsAndMoves) {
   check_more_queries();
   EXPECT_GT(read_server_metric("storage_parallel_apply_rounds_total"), 0);
   EXPECT_GT(read_server_metric("replica_oldest_epoch"), kFirstDataEpoch);
+}
+
+TEST_F(StorageReaderTest, ReadsExactSnapshotsWhileReplicasApplyDifferentEpochs) {
+  const std::uint64_t target_count = workers_.front().get_checked_count() + 10;
+  for (int burst = 0; burst < 3 || workers_.front().get_checked_count() < target_count; ++burst) {
+    for (int count = 0; count < 6; ++count) submit_epoch();
+    ASSERT_NO_FATAL_FAILURE(append_epoch());
+  }
+  check_more_queries();
 }
 
 }  // namespace

@@ -1,6 +1,8 @@
 // The production roles on a network that is slow enough for storage servers to forward hops.
 #include <gtest/gtest.h>
 
+#include "query/subrequest/fragment_execution.h"
+#include "query/subrequest/shared_values.h"
 #include "rpc/read_messages.h"
 #include "tests/simulation/fault_injector.h"
 
@@ -26,7 +28,9 @@ class HopForwardingTest : public testing::TestWithParam<std::uint64_t> {
       const Result<ReadRequest> request = decode_from_string<ReadRequest>(payload);
       if (!request->is_branch()) return true;
       ++branch_count_;
-      if (request->epoch == epoch_) ++epoch_branch_count_;
+      // The workload may read the same epoch.
+      if (request->epoch == epoch_ && find_plan_fingerprint(request->payload) == batch_fingerprint_)
+        ++epoch_branch_count_;
       return !drops_branches_;
     };
     EXPECT_TRUE(workload_.put_schema(true, 10s));
@@ -46,6 +50,7 @@ class HopForwardingTest : public testing::TestWithParam<std::uint64_t> {
                              "RETURN count(*)";
     QueryBatchOutcome outcome;
     epoch_branch_count_ = 0;
+    batch_fingerprint_ = compute_digest(text);
     const Duration start_time = simulator_.scheduler.get_elapsed_time();
     for (std::int64_t index = 0; index < 8L * kStartNodeCount; ++index) {
       const Value parameters = Value::make_map({{"id", Value::make_int(index % kStartNodeCount)}});
@@ -84,7 +89,8 @@ class HopForwardingTest : public testing::TestWithParam<std::uint64_t> {
   FaultInjector faults_{simulator_, cluster_, workload_};
   std::uint64_t branch_count_ = 0;
   Epoch epoch_;
-  std::uint64_t epoch_branch_count_ = 0;  // Of the reads at `epoch_`.
+  std::uint64_t epoch_branch_count_ = 0;  // Of the running batch.
+  PlanFingerprint batch_fingerprint_{};
   bool drops_branches_ = false;
 };
 INSTANTIATE_TEST_SUITE_P(Seeds, HopForwardingTest, testing::Range<std::uint64_t>(1, 4));

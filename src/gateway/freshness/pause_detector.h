@@ -81,7 +81,7 @@ class PauseDetector {
 
   std::uint64_t requested_round_ = 0;
   std::uint64_t sent_round_ = 0;
-  std::uint64_t needed_round_ = 0;  // The newest sent round that was the first for some query.
+  std::uint64_t needed_round_ = 0;    // The newest sent round that was the first for some query.
   std::uint64_t answered_round_ = 0;  // By any witness.
   std::uint64_t verified_round_ = 0;
   bool is_second_witness_silent_ = false;
@@ -92,7 +92,7 @@ class PauseDetector {
   std::uint64_t request_count_ = 0;
   std::uint64_t watched_round_ = 0;  // 0 once needed_round_ is verified.
   TimerId retry_timer_;
-  Duration round_trip_time_{};  // A moving average.
+  Duration round_trip_time_{};          // A moving average.
   Duration storage_round_trip_time_{};  // Likewise, but also of late replies.
   MonotonicTime next_overload_round_time_;
   // The sum of the watched round's retry delays, so a stall of this process does not count.

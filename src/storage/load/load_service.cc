@@ -34,8 +34,7 @@ ServerLoad* LoadService::find_load(Epoch begin_epoch) {
 }
 
 void LoadService::start_service() {
-  for (const auto& [partition, replica] : replica_set_.get_replicas())
-  {
+  for (const auto& [partition, replica] : replica_set_.get_replicas()) {
     const CatalogPtr catalog = replica->lock_partition()->get_latest_snapshot().get_catalog();
     handle_catalog(catalog);
   }

@@ -48,8 +48,9 @@ void DigestProducer::handle_digest_epoch(const Replica& replica) {
       snapshot.get_catalog()->cluster_version < kFourthClusterVersion
           ? kMinSampleElementCountBeforeVersion4
           : kMinSampleElementCount;
-  jobs_.push_back(std::make_shared<HashJob>(replica_set_.get_replicas().at(replica.get_id()), snapshot,
-                     GraphSample{second / kRoundSeconds, min_element_count}));
+  jobs_.push_back(
+      std::make_shared<HashJob>(replica_set_.get_replicas().at(replica.get_id()), snapshot,
+                                GraphSample{second / kRoundSeconds, min_element_count}));
   if (jobs_.size() == 1) start_slices();
 }
 

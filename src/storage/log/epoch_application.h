@@ -15,8 +15,9 @@ class EpochApplication {
  public:
   enum class Step : std::uint8_t { kBuildFragment, kBeginEpoch, kApplyReplicated, kApplyRecords };
 
-  // The steps require the partition at the record's previous epoch. `new_catalog` is a copy of the record's catalog, or
-  // null without one. `replica` and the bytes of the record's slices outlive the last step.
+  // The steps require the partition at the record's previous epoch. `new_catalog` is a copy of the
+  // record's catalog, or null without one. `replica` and the bytes of the record's slices outlive
+  // the last step.
   EpochApplication(const LoggedEpoch& record, WalPosition wal_position, CatalogPtr new_catalog,
                    Replica& replica);
 

@@ -68,9 +68,8 @@ void EpochApplier::apply_queued_epochs() {
 
 // Reads fill the iterations of an overloaded loop, so a late epoch is applied by another thread.
 bool EpochApplier::should_apply_on_loop() const {
-  const std::size_t max_bytes = replica_set_.get_shared().has_reading_workers()
-                                    ? kMaxLoopBytesBesideWorkers
-                                    : kMaxLoopBytes;
+  const std::size_t max_bytes =
+      replica_set_.get_shared().has_reading_workers() ? kMaxLoopBytesBesideWorkers : kMaxLoopBytes;
   const QueuedEpoch& first = queue_.front();
   return first.tasks.empty() ||
          (thread_count_ == 0 && pipeline_->get_backlog().record_bytes <= max_bytes &&
@@ -87,10 +86,9 @@ void EpochApplier::start_threads() {
     ++context_.metrics.apply_thread_run_count;
     run_for_result(
         context_.loop, WorkerQueue::kReplica,
-        [pipeline = pipeline_, &loop = context_.loop,
-         notification = scope_.wrap_task([this] { apply_queued_epochs(); })] {
-          return pipeline->run_tasks(kThreadBudget, [&] { loop.post_task(notification); });
-        },
+        [pipeline = pipeline_, &loop = context_.loop, notification = scope_.wrap_task([this] {
+          apply_queued_epochs();
+        })] { return pipeline->run_tasks(kThreadBudget, [&] { loop.post_task(notification); }); },
         scope_.wrap_task([this](bool has_spent_budget) {
           --thread_count_;
           handle_run_end(has_spent_budget);
@@ -131,7 +129,8 @@ void EpochApplier::submit_epoch(QueuedEpoch& epoch) {
   std::vector<ApplyTask*> tasks;
   for (std::size_t index = 0; index < replicas_.size(); ++index) {
     Replica& replica = *replicas_[index];
-    if (record.is_load_commit_of(replica)) events_.handle_load_commit(replicas_[index], record.epoch);
+    if (record.is_load_commit_of(replica))
+      events_.handle_load_commit(replicas_[index], record.epoch);
     if (replica.is_dropped() || record.commits_load() ||
         !record.follows_position(replica.get_id(), submitted_positions_[index])) {
       continue;

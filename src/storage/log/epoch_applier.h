@@ -68,7 +68,7 @@ class EpochApplier {
   std::shared_ptr<ApplyPipeline> pipeline_;
   std::size_t thread_count_ = 0;
   bool is_waiting_for_memory_ = false;  // Also during a retry, unlike the pipeline's value.
-  OwnedTimer retry_timer_;  // While it runs, no work starts.
+  OwnedTimer retry_timer_;              // While it runs, no work starts.
   TaskScope scope_;
 };
 

@@ -59,7 +59,8 @@ ReadService::ReadService(ServerContext context, const StorageSettings& settings,
 
 void ReadService::append_samples(MetricSamples& samples) const {
   metrics_.append_samples(samples);
-  const std::size_t queued_count = backlog_.get_read_count() + scheduler_.get_read_count() + latch_waits_.get_read_count();
+  const std::size_t queued_count =
+      backlog_.get_read_count() + scheduler_.get_read_count() + latch_waits_.get_read_count();
   samples.push_back({"storage_queued_reads", "Sub-requests in the backlog, and long ones.",
                      MetricType::kGauge, static_cast<double>(queued_count)});
 }

@@ -77,7 +77,8 @@ TEST_F(ReadServiceTest, ServesOtherReadsWhileAPartitionIsLatched) {
   ASSERT_EQ(query.run(100'000), ExecutionState::kWaiting);
   const std::string payload(query.get_new_requests()[0].bytes);
   const auto send_query = [&] {
-    return send_read(kServer, {.partition = latched, .epoch = log_.closed_epoch, .payload = payload});
+    return send_read(kServer,
+                     {.partition = latched, .epoch = log_.closed_epoch, .payload = payload});
   };
   const std::string expected_payload = wait_for_reply(send_query()).payload;
 
@@ -87,9 +88,10 @@ TEST_F(ReadServiceTest, ServesOtherReadsWhileAPartitionIsLatched) {
     std::unique_lock lock(find_replica(kServer, blocked).get_partition().get_latch());
     const std::uint64_t id = send_query();
     simulator_.scheduler.run_for(5ms);
-    EXPECT_EQ(wait_for_reply(send_read(kServer, {.partition = readable, .epoch = log_.closed_epoch}))
-                  .status,
-              ReadStatus::kOk);
+    EXPECT_EQ(
+        wait_for_reply(send_read(kServer, {.partition = readable, .epoch = log_.closed_epoch}))
+            .status,
+        ReadStatus::kOk);
     EXPECT_FALSE(replies_.contains(id));
     EXPECT_GT(get_metric(kServer, "storage_suspended_reads_total"), initial_count);
     lock.unlock();

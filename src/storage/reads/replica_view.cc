@@ -7,8 +7,8 @@ namespace epochgraph::storage {
 ReplicaView::ReplicaView(SharedReplicas& shared, EventLoop& loop, Task on_progress)
     : shared_(shared),
       on_progress_(std::move(on_progress)),
-      state_(shared.register_reader(
-          [this, &loop] { loop.post_task([this] { on_progress_(); }); })) {}
+      state_(
+          shared.register_reader([this, &loop] { loop.post_task([this] { on_progress_(); }); })) {}
 
 void ReplicaView::refresh_directory() {
   if (directory_version_ == shared_.directory_version_) return;
