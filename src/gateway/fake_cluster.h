@@ -8,6 +8,7 @@
 #include <vector>
 
 #include "gateway/gateway.h"
+#include "rpc/feed_cancellation.h"
 #include "rpc/gateway_messages.h"
 #include "rpc/read_messages.h"
 #include "rpc/status_messages.h"
@@ -143,6 +144,7 @@ class FakeCluster {
     const ServerId id = context.server_id;
     messenger.register_handler<FeedSubscribe>([this, id](ServerId, FeedSubscribe&& request) {
       subscriptions_[id] = {request.subscription_id, request.after};
+      if (request.after == kFeedCancellation.after) subscriptions_.erase(id);
     });
     messenger.register_handler<FreshnessProbe>(
         [this, id, &messenger](ServerId sender, FreshnessProbe&& probe) {

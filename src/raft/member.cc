@@ -135,7 +135,8 @@ void Member::check_indexes() const {
 std::vector<OutgoingMessage> Member::take_messages() {
   check_indexes();
   if (replicator_) replicator_->append_messages(get_leader_state(), now_, messages_);
-  if (auto reply = std::exchange(follower_.pending_reply, std::nullopt)) {
+  if (follower_.pending_reply && now_ >= follower_.reply_deadline) {
+    std::optional<AppendReply> reply = std::exchange(follower_.pending_reply, std::nullopt);
     reply->header = get_header();
     reply->read_round = follower_.read_round;
     reply->matched_index = follower_.matched_index;

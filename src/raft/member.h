@@ -171,6 +171,7 @@ class Member {
     LogIndex rejoin_index = 0;
     std::uint64_t read_round = 0;
     std::optional<AppendReply> pending_reply;
+    MonotonicTime reply_deadline;  // Of `pending_reply`.
     ServerId reply_receiver;
     // The received bytes that the driver has not taken are `snapshot_bytes`, at `snapshot.offset`.
     SnapshotPart snapshot;
@@ -212,7 +213,8 @@ class Member {
 
   // member_follower.cc
   bool accept_leader(ServerId sender, const MessageHeader& header);
-  AppendReply& schedule_reply();
+  // take_messages returns the reply after at most `max_delay`.
+  AppendReply& schedule_reply(Duration max_delay = {});
   void append_leader_entries(AppendRequest& request);
   void follow_commit_index(LogIndex leader_commit_index);
   SnapshotPart take_snapshot_part();

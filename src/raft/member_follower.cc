@@ -33,13 +33,25 @@ bool Member::accept_leader(ServerId sender, const MessageHeader& header) {
   return true;
 }
 
-AppendReply& Member::schedule_reply() {
-  return follower_.pending_reply ? *follower_.pending_reply : follower_.pending_reply.emplace();
+AppendReply& Member::schedule_reply(Duration max_delay) {
+  if (!follower_.pending_reply) {
+    follower_.pending_reply.emplace();
+    follower_.reply_deadline = MonotonicTime::max();
+  }
+  follower_.reply_deadline = std::min(follower_.reply_deadline, now_ + max_delay);
+  return *follower_.pending_reply;
 }
 
 void Member::process_message(ServerId sender, AppendRequest& request) {
   if (!accept_leader(sender, request.header)) return;
-  AppendReply& reply = schedule_reply();
+  const bool is_in_sequence = !is_recovering_ && follower_.matched_index > 0 &&
+                              request.previous_index == follower_.matched_index;
+  if (is_in_sequence && request.entries.empty() && request.read_round <= follower_.read_round &&
+      std::min(request.commit_index, follower_.matched_index) > commit_index_) {
+    return follow_commit_index(request.commit_index);
+  }
+  AppendReply& reply = schedule_reply(
+      is_in_sequence && !request.entries.empty() ? options_.max_piggyback_delay : Duration());
   follower_.read_round = std::max(follower_.read_round, request.read_round);
   if (request.rejoin_nonce == self_.nonce && follower_.rejoin_index == 0) {
     follower_.rejoin_index = request.rejoin_index;

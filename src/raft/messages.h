@@ -125,7 +125,8 @@ struct Heartbeat {
   std::uint64_t read_round = 0;
 };
 
-// Sent at once for each request, and again when more of the log is durable.
+// Sent when more of the log is durable, and for each request that does not only raise the commit
+// index. After a request with entries, it waits up to max_piggyback_delay for their write.
 struct AppendReply {
   static constexpr MessageType kType = MessageType::kRaftAppendReply;
   MessageHeader header;

@@ -10,6 +10,9 @@ namespace epochgraph::raft {
 struct Options {
   Duration election_timeout = 350ms;
   Duration heartbeat_interval = 50ms;
+  // How long a read round, a reply or a commit index that is not urgent waits to share the messages
+  // of an entry.
+  Duration max_piggyback_delay = 10ms;
   // A leader whose write has taken this long, while the others commit without it, steps down.
   Duration disk_stall_timeout = 1s;
   std::uint64_t max_message_bytes = std::uint64_t{1} << 20;  // One entry is always sent whole.

@@ -1,6 +1,7 @@
 #include "raft/replicator.h"
 
 #include <algorithm>
+#include <utility>
 
 namespace epochgraph::raft {
 namespace {
@@ -225,6 +226,40 @@ std::uint64_t Replicator::request_read_round() {
   return read_round_ + 1;
 }
 
+std::uint64_t Replicator::request_piggybacked_round(MonotonicTime now) {
+  if (!piggyback_deadline_) piggyback_deadline_ = now + options_.max_piggyback_delay;
+  return read_round_ + 1;
+}
+
+bool Replicator::start_due_round(const LeaderState& leader, MonotonicTime now) {
+  const bool has_new_entry =
+      std::exchange(offered_index_, log_.get_last_index()) < log_.get_last_index();
+  const auto is_finished = [&](std::uint64_t round) {
+    return round == 0 || is_round_confirmed(leader, round);
+  };
+  // One round at a time bounds the message rate by the round trip, whatever the request rate.
+  const bool is_urgent = is_round_requested_ && is_finished(urgent_round_);
+  const bool is_due = piggyback_deadline_ &&
+                      (has_new_entry || (now >= *piggyback_deadline_ && is_finished(read_round_)));
+  if (!is_urgent && !is_due) return false;
+  ++read_round_;
+  piggyback_deadline_.reset();
+  if (!std::exchange(is_round_requested_, false)) return false;
+  urgent_round_ = read_round_;
+  return true;
+}
+
+void Replicator::advance_notice_index(LogIndex commit_index, MonotonicTime now) {
+  while (last_commit_index_ < commit_index) {
+    if (deferred_notice_indexes_.erase(++last_commit_index_) == 0) {
+      notice_index_ = last_commit_index_;
+    } else if (notice_index_ + 1 == last_commit_index_) {
+      notice_deadline_ = now + options_.max_piggyback_delay;
+    }
+  }
+  if (now >= notice_deadline_) notice_index_ = last_commit_index_;
+}
+
 bool Replicator::is_round_confirmed(const LeaderState& leader, std::uint64_t round) const {
   return has_quorum_with(leader, true, [&](const Follower& follower, bool is_recovering) {
     return follower.confirmed_round >= round && (!is_recovering || round >= follower.rejoin_round);
@@ -233,11 +268,8 @@ bool Replicator::is_round_confirmed(const LeaderState& leader, std::uint64_t rou
 
 void Replicator::append_messages(const LeaderState& leader, MonotonicTime now,
                                  std::vector<OutgoingMessage>& messages) {
-  // One round at a time bounds the message rate by the round trip, whatever the request rate.
-  if (is_round_requested_ && (read_round_ == 0 || is_round_confirmed(leader, read_round_))) {
-    is_round_requested_ = false;
-    ++read_round_;
-  }
+  const bool has_urgent_round = start_due_round(leader, now);
+  advance_notice_index(leader.commit_index, now);
 
   for (auto& [id, follower] : followers_) {
     const bool is_bypass_due =
@@ -248,13 +280,16 @@ void Replicator::append_messages(const LeaderState& leader, MonotonicTime now,
       follower.sent_round = read_round_;
       messages.push_back({id, Heartbeat{leader.header, leader.commit_index, read_round_}});
     }
+    // The reply to entries waits for their write, so an urgent round needs an empty request too.
+    const bool needs_empty_request = has_urgent_round && follower.sent_round < read_round_;
     for (auto entries = collect_entries(follower); !entries.empty();
          entries = collect_entries(follower)) {
       messages.push_back({id, make_request(leader, follower, std::move(entries), now)});
     }
     const bool is_responsive = now - follower.reply_time < options_.election_timeout;
     const bool has_update =
-        follower.sent_round < read_round_ || follower.sent_commit_index < leader.commit_index;
+        needs_empty_request || follower.sent_round < read_round_ ||
+        follower.sent_commit_index < std::min(notice_index_, leader.commit_index);
     if (now >= follower.next_heartbeat_time || (has_update && is_responsive)) {
       messages.push_back({id, make_request(leader, follower, {}, now)});
     }

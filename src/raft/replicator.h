@@ -4,6 +4,7 @@
 
 #include <map>
 #include <optional>
+#include <set>
 #include <vector>
 
 #include "raft/log.h"
@@ -63,6 +64,11 @@ class Replicator {
 
   // Returns a round that begins after this call.
   std::uint64_t request_read_round();
+  // The same, but the round waits up to max_piggyback_delay for the next entry.
+  std::uint64_t request_piggybacked_round(MonotonicTime now);
+  // The followers learn that the uncommitted entry `index` is committed with the next request, or
+  // after max_piggyback_delay.
+  void defer_commit_notice(LogIndex index) { deferred_notice_indexes_.insert(index); }
   bool is_round_confirmed(const LeaderState& leader, std::uint64_t round) const;
 
   // Set while a follower waits for this offset of the snapshot at the log's base.
@@ -113,6 +119,9 @@ class Replicator {
   // Calls `predicate(follower, is_recovering)`.
   template <typename Predicate>
   bool has_quorum_with(const LeaderState& leader, bool includes_leader, Predicate predicate) const;
+  // Returns true if it has started a round that a request waits for.
+  bool start_due_round(const LeaderState& leader, MonotonicTime now);
+  void advance_notice_index(LogIndex commit_index, MonotonicTime now);
   std::uint64_t count_bytes_sent_after(const Follower& follower, LogIndex index) const;
   std::uint64_t get_entry_bytes(LogIndex index) const;
   std::vector<Entry> collect_entries(const Follower& follower);
@@ -131,6 +140,14 @@ class Replicator {
   std::map<ServerId, Follower> followers_;
   std::uint64_t read_round_ = 0;
   bool is_round_requested_ = false;
+  std::uint64_t urgent_round_ = 0;                   // The last one of request_read_round.
+  std::optional<MonotonicTime> piggyback_deadline_;  // Of the start of the next round.
+  LogIndex offered_index_ = 0;                       // The last index at the last append_messages.
+
+  std::set<LogIndex> deferred_notice_indexes_;  // Uncommitted.
+  LogIndex notice_index_ = first_index_ - 1;    // A lower sent_commit_index causes a request.
+  LogIndex last_commit_index_ = notice_index_;
+  MonotonicTime notice_deadline_;  // When notice_index_ becomes last_commit_index_.
 };
 
 }  // namespace epochgraph::raft

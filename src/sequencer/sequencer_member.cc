@@ -109,8 +109,14 @@ void SequencerMember::register_storage_handlers() {
     campaign_guard_.record_report(server, report, context_.loop.get_time());
     if (campaign_guard_.should_forward_reports()) send_to_voters(ForwardedProgress{server, report});
     slice_feed_.record_consumption(server, report.subscriptions);
-    if (slice_feed_.is_ahead(server)) return;
-    peers_.handle_report(make_storage_report(server, report));
+    if (const std::optional<DirectRoute>& route = report.direct_route.value;
+        route && !slice_feed_.has_subscription(server)) {
+      // The server's own member forwards its reports to the others.
+      if (history_.contains_position(route->position))
+        progress_.record_report(make_storage_report(server, report), context_.loop.get_time());
+    } else if (!slice_feed_.is_ahead(server)) {
+      peers_.handle_report(make_storage_report(server, report));
+    }
   });
   register_handler<ForwardedPosition>(
       [=, this](ServerId sender, const ForwardedPosition& forwarded) {
@@ -209,7 +215,8 @@ void SequencerMember::register_gateway_handlers() {
         leader.handle_command(route, std::move(command));
       });
   register_leader_request<FreshnessProbe>(
-      [](Leader& leader, const GatewayRoute& route, const FreshnessProbe& probe) {
+      [this](Leader& leader, const GatewayRoute& route, const FreshnessProbe& probe) {
+        if (probe.is_periodic.value != true) gateway_feed_.expedite_update(route.gateway);
         leader.handle_probe(route, probe);
       });
   register_reply_forwarder<SubmitReply>(context_.messenger);
@@ -296,11 +303,16 @@ void SequencerMember::run_iteration() {
   members.insert(members.end(), sequencers_.begin(), sequencers_.end());
   MonotonicTime wakeup_time = std::min(
       now + kTickInterval, peers_.send_updates(members, raft_.get_leader(), raft_.is_recovering()));
-  if (has_caught_up_) gateway_feed_.send_updates(progress_.get_closed_epoch(), get_hint());
+  if (has_caught_up_) {
+    gateway_feed_.send_updates(progress_.get_closed_epoch(), get_hint(),
+                               leader != nullptr && leader->is_save_pending() &&
+                                   history_.get_catalog().cluster_version >= kFourthClusterVersion);
+  }
   if (leader != nullptr) {
     wakeup_time = std::min(wakeup_time, leader->run_pending_work().value_or(wakeup_time));
   }
   driver_.flush_output();
+  slice_feed_.set_report_target(peers_.uses_direct_reports() ? raft_.get_leader() : std::nullopt);
   // Slices take several times the memory of their entries. The subscribers move to another member.
   if (!find_member_with_more_memory(raft_.get_log().get_voters(), progress_, context_.server_id,
                                     now)) {
@@ -429,6 +441,7 @@ void SequencerMember::adopt_catalog() {
     }
   }
   progress_.recompute_partitions(context_.loop.get_time());
+  peers_.adopt_catalog();
   slice_feed_.set_topology(catalog->topology);
   sequencers_ = catalog->topology.get_sequencers();
   raft_.set_learners(sequencers_);

@@ -213,8 +213,8 @@ ReplicaPtr ReplicaManager::insert_partition(std::unique_ptr<Partition> graph,
   return replica;
 }
 
-void ReplicaManager::append_progress(ProgressReport& report, std::vector<ServerId>& members) const {
-  follower_.append_progress(report, members);
+void ReplicaManager::append_progress(ProgressReport& report, ReportReceivers& receivers) const {
+  follower_.append_progress(report, receivers);
   for (ReplicaProgress& replica : report.replicas) {
     if (std::ranges::count(finished_copies_, replica.partition, &Replica::get_id) > 0 ||
         (loading_partitions_.contains(replica.partition) && !loads_.is_waiting()))

@@ -29,7 +29,7 @@ class ReplicaManager {
   void install_load(Replica& replica, const LoadCommitEpoch& commit);
   LogFollower& get_follower() { return follower_; }
   // See ProgressReporter::SubscriptionSource.
-  void append_progress(ProgressReport& report, std::vector<ServerId>& members) const;
+  void append_progress(ProgressReport& report, ReportReceivers& receivers) const;
   void handle_batch(const TransferBatch& batch);
   void handle_pending(const TransferPending& pending);
   void handle_refusal(const TransferRefusal& refusal);

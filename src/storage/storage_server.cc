@@ -36,8 +36,8 @@ class StorageServer::Components final : private StorageEvents {
                        if (manager_) manager_->get_follower().suspect_member(partition);
                      }),
         reporter_(context_, hosting_, replica_set_,
-                  [this](ProgressReport& report, std::vector<ServerId>& members) {
-                    if (manager_) return manager_->append_progress(report, members);
+                  [this](ProgressReport& report, ReportReceivers& receivers) {
+                    if (manager_) return manager_->append_progress(report, receivers);
                     for (ReplicaProgress& replica : report.replicas)
                       replica.is_progressing = !context_.waits.is_waiting(WaitingWork::kEpoch);
                   }),

@@ -31,6 +31,8 @@ bool Workload::put_schema(bool has_index, Duration timeout) {
 }
 
 void Workload::start_clients() {
+  // A restore may have replaced the history since the gateway was cut off.
+  set_minority_gateway(minority_gateway_);
   for (std::size_t stream = 0; stream < history_.get_stream_count(); ++stream) run_producer(stream);
   readers_.resize(kReaderCount);
   for (std::size_t index = 0; index < kReaderCount; ++index) run_reader(index);

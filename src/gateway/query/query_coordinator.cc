@@ -60,7 +60,10 @@ QueryCoordinator::QueryCoordinator(EventLoop& loop, const GatewaySettings& setti
       admission_(settings, runner_, shared.query_load),
       preparer_(loop, view, shared, requests_, [this] { retry_waiting_requests(); }) {
   runner_.share_limits_with(shared.query_load);
-  view_.add_listener([this] { retry_waiting_requests(); });
+  view_.add_listener([this] {
+    if (!waiting_ids_.empty() || admission_.get_pending_count() > 0) view_.keep_awake();
+    retry_waiting_requests();
+  });
   freshness_.set_witness_listener([this] { resume_witnessed_requests(); });
 }
 
@@ -76,6 +79,7 @@ bool QueryCoordinator::refuse_before_parsing(const Session& session) {
 }
 
 void QueryCoordinator::execute_queries(QueryRequest& input, QueryCallback& callback) {
+  view_.refresh_view();
   if (input.session) input.session->set_last_timeout(input.options.timeout);
   const MonotonicTime now = loop_.get_time();
   QuerySetPtr query_set = preparer_.expand_query_set(input);

@@ -1,6 +1,8 @@
 // The order of epochs across the connections, workers and gateways that one client uses.
 #include <gmock/gmock.h>
 
+#include <set>
+
 #include "gateway/fake_cluster.h"
 #include "gateway/query/session.h"
 #include "gateway/shared_gateway_state.h"
@@ -43,6 +45,39 @@ TEST(SessionOrderTest, WorkerWithAPendingUpdateReadsTheAcknowledgedEpoch) {
       });
   const Epoch read_epoch = outcome.wait_for_result(cluster)->label.epoch;
   EXPECT_GE(read_epoch, acknowledged_epoch);
+}
+
+TEST(SessionOrderTest, IdleWorkerIsRarelyWokenAndStillReadsTheClosedEpoch) {
+  FakeCluster cluster;
+  SimulatedServer& server = cluster.simulator.get_server(FakeCluster::kGateway);
+  auto& gateway = server.add_role<Gateway>(GatewaySettings());
+  auto& worker = server.add_worker<TestWorker>(gateway.get_shared_state());
+  std::set<Duration> wakeup_times;
+  worker.view.add_listener(
+      [&] { wakeup_times.insert(cluster.simulator.scheduler.get_elapsed_time()); });
+  ASSERT_TRUE(gateway.start());
+  cluster.run_for(200ms);
+  wakeup_times.clear();
+  cluster.run_for(1s);
+  EXPECT_THAT(wakeup_times.size(), testing::AllOf(testing::Ge(8), testing::Le(13)));
+
+  const TimelineView& timeline = gateway.get_view().get_timeline();
+  ASSERT_TRUE(cluster.simulator.scheduler.run_until(
+      [&] { return worker.view.get_timeline().get_closed_epoch() < timeline.get_closed_epoch(); },
+      1s));
+  const Epoch closed_epoch = timeline.get_closed_epoch();
+  Outcome<QueryResponse> outcome;
+  worker.frontend.execute_queries({{{"RETURN 1"}}}, outcome.make_callback(cluster));
+  EXPECT_EQ(worker.view.get_timeline().get_closed_epoch(), closed_epoch);
+  EXPECT_EQ(outcome.wait_for_result(cluster)->label.epoch, closed_epoch);
+
+  // A waiting request is started by the update that it waits for.
+  const Epoch awaited_epoch = timeline.get_newest_epoch() + 3;
+  Outcome<QueryResponse> waiting;
+  worker.frontend.execute_queries({{{"RETURN 1"}}, {.min_epoch = awaited_epoch}},
+                                  waiting.make_callback(cluster));
+  EXPECT_EQ(waiting.wait_for_result(cluster)->label.epoch, awaited_epoch);
+  EXPECT_EQ(timeline.get_closed_epoch(), awaited_epoch);
 }
 
 TEST(SessionOrderTest, FirstQueryReadsWhatAnotherGatewayMayHaveReported) {

@@ -4,6 +4,8 @@
 
 #include <algorithm>
 
+#include "rpc/feed_cancellation.h"
+
 namespace epochgraph {
 namespace {
 
@@ -20,8 +22,10 @@ ClusterFollower::ClusterFollower(const ServerContext& context, const GatewaySett
 
 void ClusterFollower::start() {
   Messenger& messenger = context_.messenger;
-  messenger.register_handler<FeedUpdate>(
-      [this](ServerId, FeedUpdate&& update) { handle_feed_update(std::move(update)); });
+  messenger.register_handler<FeedUpdate>([this](ServerId sender, FeedUpdate&& update) {
+    if (sender != feed_member_) return context_.messenger.send_message(sender, kFeedCancellation);
+    handle_feed_update(std::move(update));
+  });
   messenger.register_handler<FreshnessReply>(
       [this](ServerId sender, FreshnessReply&& reply) { handle_probe_reply(sender, reply); });
   messenger.register_handler<LeaderAnnouncement>([this](ServerId, LeaderAnnouncement&& message) {
@@ -34,7 +38,7 @@ void ClusterFollower::start() {
 }
 
 void ClusterFollower::run_tick() {
-  send_probe();
+  send_probe(!is_probe_requested_ && get_cluster_version() >= kFourthClusterVersion);
   const MonotonicTime min_progress_time = context_.loop.get_time() - kFeedTimeout;
   if (!is_feed_connected_ ||
       (feed_progress_time_ < min_progress_time &&
@@ -48,15 +52,16 @@ void ClusterFollower::run_tick() {
 
 void ClusterFollower::request_probe() {
   is_probe_requested_ = true;
-  if (pending_probes_.empty()) send_probe();
+  if (std::ranges::all_of(pending_probes_, &Probe::is_periodic)) send_probe();
 }
 
-void ClusterFollower::send_probe() {
+void ClusterFollower::send_probe(bool is_periodic) {
   is_probe_requested_ = false;
   if (pending_probes_.size() == kMaxPendingProbes) pending_probes_.pop_front();
   const MonotonicTime now = context_.loop.get_time();
-  const FreshnessProbe probe{++next_probe_id_};
-  pending_probes_.push_back({probe.probe_id, now});
+  FreshnessProbe probe{++next_probe_id_};
+  if (is_periodic) probe.is_periodic.value = true;
+  pending_probes_.push_back({probe.probe_id, now, is_periodic});
   send_relayed_probes(probe, now);
   const Duration silence = now - pending_probes_.front().send_time;
   if (leader_ && silence < std::chrono::milliseconds(settings_.leader_timeout_ms)) {

@@ -58,6 +58,7 @@ class ClusterFollower {
   struct Probe {
     std::uint64_t id = 0;
     MonotonicTime send_time;
+    bool is_periodic = false;  // See FreshnessProbe.
   };
 
   template <typename Request>
@@ -70,7 +71,7 @@ class ClusterFollower {
   }
   void run_tick();
   void request_probe();
-  void send_probe();
+  void send_probe(bool is_periodic = false);
   void send_relayed_probes(const FreshnessProbe& probe, MonotonicTime now);
   void adopt_newest_catalog();
   void subscribe_to_feed(ServerId member);

@@ -9,6 +9,7 @@ namespace {
 
 // A leader that has confirmed no probe for this long is reported as unreachable.
 constexpr Duration kUnreachableThreshold = 1s;
+constexpr Duration kMaxIdleDelay = 80ms;
 
 }  // namespace
 
@@ -32,11 +33,43 @@ ClusterView::ClusterView(const ServerContext& context, const GatewaySettings& se
   publisher.add_view(*this);
 }
 
+void ClusterView::queue_update(std::shared_ptr<const ViewUpdate> update, MonotonicTime now,
+                               bool is_urgent) {
+  {
+    const std::lock_guard lock(queue_mutex_);
+    if (queued_updates_.empty()) first_queue_time_ = now;
+    queued_updates_.push_back(std::move(update));
+    // A longer delay would look like a pause; see was_paused.
+    const Duration max_delay =
+        std::min<Duration>(kMaxIdleDelay, settings_.max_ready_age_ms * 1ms / 8);
+    const bool is_due = is_awake_ || is_urgent || now - first_queue_time_ >= max_delay;
+    if (!is_due || std::exchange(is_task_posted_, true)) return;
+  }
+  context_.loop.post_task([this] {
+    has_requests_ = false;
+    apply_queued_updates();
+  });
+}
+
+void ClusterView::apply_queued_updates() {
+  std::vector<std::shared_ptr<const ViewUpdate>> updates;
+  {
+    const std::lock_guard lock(queue_mutex_);
+    updates.swap(queued_updates_);
+    is_task_posted_ = false;
+    is_awake_ = true;
+  }
+  for (const auto& update : updates) apply_update(*update);
+  if (has_requests_ || updates.empty()) return;
+  const std::lock_guard lock(queue_mutex_);
+  is_awake_ = false;
+}
+
 void ClusterView::apply_update(const ViewUpdate& update) {
   const MonotonicTime now = context_.loop.get_time();
   if (update.timeline_changes) {
     const CatalogPtr previous_catalog = timeline_.get_newest_catalog();
-    timeline_.apply_changes(*update.timeline_changes, now);
+    timeline_.apply_changes(*update.timeline_changes);
     published_horizon_ = timeline_.get_horizon().value;
     if (timeline_.get_newest_catalog() != previous_catalog)
       set_peer_addresses(context_.messenger.get_network(), get_topology());

@@ -1,10 +1,14 @@
 // What one event loop knows of the cluster: the epochs, the catalog and the leader's state. It
 // exchanges no messages, and changes only when the ClusterFollower publishes an update.
+// An update wakes a worker only if it has requests. An idle one applies its queued updates about
+// ten times a second, and before its next request.
 // Threads: the event loop's.
 #pragma once
 
 #include <atomic>
 #include <cstdint>
+#include <memory>
+#include <mutex>
 #include <optional>
 #include <string>
 #include <vector>
@@ -21,9 +25,16 @@ class ClusterView {
   ClusterView(const ServerContext& context, const GatewaySettings& settings,
               ViewPublisher& publisher);
 
-  // `listener` runs after each change, and at least once per probe interval. Listeners run in the
-  // order of these calls, which precede the first update.
+  // `listener` runs for each update, of which there is at least one per probe interval. Listeners
+  // run in the order of these calls, which precede the first update.
   void add_listener(Task listener) { listeners_.push_back(std::move(listener)); }
+  // Call before a request first reads the view. Applies the queued updates, and has the next one
+  // wake this loop. A listener calls keep_awake to extend that while the request lasts.
+  void refresh_view() {
+    keep_awake();
+    if (!is_awake_) apply_queued_updates();
+  }
+  void keep_awake() { has_requests_ = true; }
 
   const TimelineView& get_timeline() const { return timeline_; }
   const Topology& get_topology() const { return timeline_.get_newest_catalog()->topology; }
@@ -57,6 +68,9 @@ class ClusterView {
  private:
   friend class ViewPublisher;
 
+  // On the main loop. `is_urgent` also wakes an idle worker.
+  void queue_update(std::shared_ptr<const ViewUpdate> update, MonotonicTime now, bool is_urgent);
+  void apply_queued_updates();
   void apply_update(const ViewUpdate& update);
   bool was_paused(MonotonicTime now) const;
 
@@ -69,6 +83,14 @@ class ClusterView {
   std::atomic<std::uint64_t> published_horizon_ = 0;  // Read by the main loop.
   MonotonicTime notification_time_;                   // Of the last call of the listeners.
   MonotonicTime resume_time_;                         // The end of the last pause of this loop.
+
+  // The main loop's own view is always awake. Only this loop writes it, and holds the mutex then.
+  bool is_awake_ = true;
+  bool has_requests_ = false;
+  std::mutex queue_mutex_;
+  std::vector<std::shared_ptr<const ViewUpdate>> queued_updates_;
+  MonotonicTime first_queue_time_;  // Of the oldest of `queued_updates_`.
+  bool is_task_posted_ = false;
 };
 
 std::string get_server_name(const Topology& topology, ServerId server);

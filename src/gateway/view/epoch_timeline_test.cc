@@ -85,7 +85,7 @@ TEST(TimelineViewTest, LaggingViewEqualsAnIndependentTimeline) {
     changes.push_back(timeline.export_changes());
     if (view.has_history()) expect_equal_timelines(view, expected);
     for (; index % 9 == 0 && applied_count < changes.size(); ++applied_count) {
-      view.apply_changes(changes[applied_count], {});
+      view.apply_changes(changes[applied_count]);
       ASSERT_TRUE(expected.apply_update(make_update(applied_count), {}));
       expect_equal_timelines(view, expected);
     }
@@ -102,7 +102,7 @@ TEST(TimelineViewTest, ViewListsPositionsWhileTheTimelineWrites) {
   EpochTimeline timeline(nullptr);
   TimelineView view(nullptr);
   ASSERT_TRUE(timeline.apply_update({.base = base, .previous_epoch = Epoch(1)}, {}));
-  view.apply_changes(timeline.export_changes(), {});
+  view.apply_changes(timeline.export_changes());
   timeline.retain_positions_from(view.get_horizon());
   const std::vector<StreamSeq> expected = timeline.list_positions(Epoch(1));
   std::atomic<int> read_count = 0;
@@ -124,7 +124,7 @@ TEST(TimelineViewTest, ViewFollowsARestore) {
   TimelineView view(catalog);
   const auto append_epoch = [&](const EpochSummary& summary) {
     ASSERT_TRUE(timeline.apply_update({.base = EpochSummary(), .epochs = {summary}}, {}));
-    view.apply_changes(timeline.export_changes(), {});
+    view.apply_changes(timeline.export_changes());
   };
   // 0.1.0 stores no record.
   append_epoch({Epoch(1), 1, {{fmt::format("{}1", kRestoreStreamPrefix), 1}}});

@@ -27,15 +27,13 @@ std::uint64_t get_position_at(const StreamHistory& history, Epoch epoch) {
   return next == history.begin() ? 0 : std::prev(next)->position;
 }
 
-void TimelineView::apply_changes(const TimelineChanges& changes, MonotonicTime now) {
+void TimelineView::apply_changes(const TimelineChanges& changes) {
   if (streams_ != changes.streams) {
     streams_ = changes.streams;
     entries_.clear();
     closed_index_ = 0;
   }
-  for (const TimelineEntry& entry : changes.new_entries) {
-    entries_.emplace_back(entry).receive_time = now;
-  }
+  entries_.insert(entries_.end(), changes.new_entries.begin(), changes.new_entries.end());
   newest_catalog_ = entries_.back().catalog;
   // If the timeline dropped entries before it exported them, this drops all those before the gap.
   advance_closed_epoch(changes.closed_epoch);

@@ -89,7 +89,7 @@ class TimelineView {
 
   explicit TimelineView(CatalogPtr initial_catalog) : newest_catalog_(std::move(initial_catalog)) {}
 
-  void apply_changes(const TimelineChanges& changes, MonotonicTime now);
+  void apply_changes(const TimelineChanges& changes);
   // For both, `epoch` may be newer than the history.
   void advance_closed_epoch(Epoch epoch);
   void advance_durable_epoch(Epoch epoch);

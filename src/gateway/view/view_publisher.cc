@@ -16,10 +16,15 @@ void ViewPublisher::publish_update(ViewUpdate update) {
   // Before any loop can acknowledge or read the epoch. A worker may read a request before it runs
   // the task that is posted here.
   closed_epoch_ = update.state.closed_epoch.value;
+  const bool has_new_catalog = published_catalog_ != update.state.configured_catalog;
+  published_catalog_ = update.state.configured_catalog;
   const auto shared_update = std::make_shared<const ViewUpdate>(std::move(update));
   for (ClusterView* view : views_) {
-    run_on_loop(main_loop_, view->context_.loop,
-                [view, shared_update] { view->apply_update(*shared_update); });
+    if (&view->context_.loop == &main_loop_) {
+      view->apply_update(*shared_update);
+    } else {
+      view->queue_update(shared_update, main_loop_.get_iteration_time(), has_new_catalog);
+    }
   }
 }
 

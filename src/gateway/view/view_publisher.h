@@ -44,7 +44,7 @@ class ViewPublisher {
  private:
   friend class ClusterFollower;
 
-  // The main loop's view has applied `update` when this returns.
+  // The main loop's view has applied `update` when this returns. A worker's view queues it.
   void publish_update(ViewUpdate update);
   Epoch find_min_horizon() const;
 
@@ -53,6 +53,7 @@ class ViewPublisher {
   // The main loop's is last, so that the workers do not wait for its listeners.
   std::vector<ClusterView*> views_;
   std::atomic<std::uint64_t> closed_epoch_ = 0;
+  CatalogPtr published_catalog_;
 };
 
 }  // namespace epochgraph

@@ -2,12 +2,14 @@
 
 #include <algorithm>
 
+#include "rpc/feed_cancellation.h"
 #include "sequencer/membership/identity_records.h"
 
 namespace epochgraph {
 namespace {
 
 constexpr Duration kHeartbeatInterval = 90ms;
+constexpr Duration kMaxUpdateDelay = 20ms;
 constexpr std::size_t kMaxQueuedBytes = std::size_t{4} << 20;
 // Of epochs and stream positions in one update.
 constexpr std::size_t kMaxItemCount = 50'000;
@@ -25,9 +27,15 @@ std::size_t count_variable_bytes(const EpochSummary& summary) {
 }  // namespace
 
 void GatewayFeed::add_subscription(ServerId gateway, const FeedSubscribe& request) {
+  if (request.after == kFeedCancellation.after) return remove_subscription(gateway);
   subscriptions_[gateway] = {.id = request.subscription_id,
                              .epoch = request.after,
-                             .next_heartbeat_time = context_.loop.get_time()};
+                             .awaited_epoch = history_.get_last_epoch()};
+}
+
+void GatewayFeed::expedite_update(ServerId gateway) {
+  const auto found = subscriptions_.find(gateway);
+  if (found != subscriptions_.end()) found->second.awaited_epoch = history_.get_last_epoch();
 }
 
 void GatewayFeed::set_health(ClusterHealth health) {
@@ -36,18 +44,29 @@ void GatewayFeed::set_health(ClusterHealth health) {
   ++health_version_;
 }
 
-void GatewayFeed::send_updates(Epoch closed_epoch, const LeaderHint& hint) {
+bool GatewayFeed::is_update_due(const Subscription& subscription, Epoch closed_epoch,
+                                bool is_save_pending) const {
+  if (subscription.saved_epoch != history_.get_state().closed_epoch ||
+      subscription.epoch < std::max(subscription.awaited_epoch, history_.get_catalog().version) ||
+      subscription.health_version != health_version_) {
+    return true;
+  }
+  const bool has_change =
+      subscription.epoch != history_.get_last_epoch() || subscription.closed_epoch != closed_epoch;
+  const Duration max_delay = is_save_pending ? kMaxUpdateDelay : Duration();
+  return context_.loop.get_time() >=
+         subscription.send_time + (has_change ? max_delay : kHeartbeatInterval);
+}
+
+void GatewayFeed::send_updates(Epoch closed_epoch, const LeaderHint& hint, bool is_save_pending) {
   const MonotonicTime now = context_.loop.get_time();
   if (base_ && (now >= base_expiry_time_ || base_->epoch < history_.get_first_retained_epoch()))
     base_.reset();
   bool has_sent_base = false;
   for (auto& [gateway, subscription] : subscriptions_) {
     if (subscription.epoch > history_.get_last_epoch()) continue;
-    const bool is_due = subscription.epoch != history_.get_last_epoch() ||
-                        subscription.closed_epoch != closed_epoch ||
-                        subscription.health_version != health_version_ ||
-                        now >= subscription.next_heartbeat_time;
-    if (!is_due || context_.messenger.get_network().get_queued_bytes(gateway) >= kMaxQueuedBytes) {
+    if (!is_update_due(subscription, closed_epoch, is_save_pending) ||
+        context_.messenger.get_network().get_queued_bytes(gateway) >= kMaxQueuedBytes) {
       continue;
     }
     if (needs_base(subscription)) {
@@ -56,7 +75,7 @@ void GatewayFeed::send_updates(Epoch closed_epoch, const LeaderHint& hint) {
       if (!base_ || std::exchange(has_sent_base, true)) continue;
     }
     send_update(gateway, subscription, closed_epoch, hint);
-    subscription.next_heartbeat_time = now + kHeartbeatInterval;
+    subscription.send_time = now;
   }
 }
 
@@ -98,7 +117,8 @@ void GatewayFeed::send_update(ServerId gateway, Subscription& subscription, Epoc
   for (std::size_t item_count = 0, byte_count = 0; index < history_.get_last_index() &&
                                                    item_count < kMaxItemCount &&
                                                    byte_count < kMaxUpdateBytes;) {
-    update.epochs.push_back(history_.summarize_epoch(++index));
+    if (history_.get_retained_record(++index).is_close_record) continue;
+    update.epochs.push_back(history_.summarize_epoch(index));
     std::erase_if(update.epochs.back().metadata, is_identity_update);
     byte_count += count_variable_bytes(update.epochs.back());
     item_count += 1 + update.epochs.back().positions.size();
@@ -112,6 +132,7 @@ void GatewayFeed::send_update(ServerId gateway, Subscription& subscription, Epoc
   if (update.base) base_ = std::move(update.base);
   subscription.epoch = last_epoch;
   subscription.closed_epoch = update.closed_epoch;
+  subscription.saved_epoch = update.saved_epoch;
   subscription.health_version = health_version_;
 }
 

@@ -20,8 +20,12 @@ class GatewayFeed {
   void remove_subscription(ServerId gateway) { subscriptions_.erase(gateway); }
   bool has_subscriptions() const { return !subscriptions_.empty(); }
   void set_health(ClusterHealth health);
-  // Sends an update to each gateway for which there is a change.
-  void send_updates(Epoch closed_epoch, const LeaderHint& hint);
+  // Sends an update to each gateway for which there is a change. If `is_save_pending`, a new epoch
+  // or close briefly waits for the next change of the saved epoch, because no query reads it
+  // before.
+  void send_updates(Epoch closed_epoch, const LeaderHint& hint, bool is_save_pending);
+  // A request at `gateway` waits for the epochs that are committed now.
+  void expedite_update(ServerId gateway);
 
  private:
   struct Subscription {
@@ -29,10 +33,14 @@ class GatewayFeed {
     // What the gateway has been sent.
     std::optional<Epoch> epoch;
     Epoch closed_epoch;
+    Epoch saved_epoch;
     std::uint64_t health_version = 0;
-    MonotonicTime next_heartbeat_time;
+    MonotonicTime send_time = MonotonicTime::min();  // Of the last update.
+    Epoch awaited_epoch;                             // See expedite_update.
   };
 
+  bool is_update_due(const Subscription& subscription, Epoch closed_epoch,
+                     bool is_save_pending) const;
   bool needs_base(const Subscription& subscription) const;
   // Summarizes the state at the horizon on a worker.
   void prepare_base();

@@ -31,9 +31,9 @@ std::shared_ptr<const SliceCache::Slices> SliceCache::find_slices(raft::LogIndex
   start_slicing(index);
   found = epochs_.find(index);
   if (found != epochs_.end()) return found->second;
-  if (running_indexes_.contains(index) && index < history_.get_last_index()) {
-    start_slicing(index + 1);
-  }
+  const Epoch epoch = history_.get_record(index).position.epoch;
+  if (running_indexes_.contains(index) && epoch < history_.get_last_epoch())
+    start_slicing(history_.find_index(epoch) + 1);
   return nullptr;
 }
 
@@ -47,7 +47,8 @@ void SliceCache::start_slicing(raft::LogIndex index) {
     return;
   }
   // The newest epoch does not wait for subscribers that are catching up.
-  const std::size_t running_limit = kMaxRunningCount + (index == history_.get_last_index() ? 1 : 0);
+  const std::size_t running_limit =
+      kMaxRunningCount + (record.position.epoch == history_.get_last_epoch() ? 1 : 0);
   if (running_indexes_.size() >= running_limit) return;
   running_indexes_.insert(index);
   auto slices = std::make_shared<std::optional<Slices>>();

@@ -83,6 +83,11 @@ bool SliceFeed::is_ahead(ServerId server) const {
                      });
 }
 
+bool SliceFeed::has_subscription(ServerId server) const {
+  const auto next = subscriptions_.lower_bound({server, 0});
+  return next != subscriptions_.end() && next->first.first == server;
+}
+
 MonotonicTime SliceFeed::send_epochs(Epoch closed_epoch) {
   const MonotonicTime now = context_.loop.get_time();
   const EpochPosition last_position = history_.get_state().position;
@@ -135,7 +140,7 @@ MonotonicTime SliceFeed::compute_due_time(const Subscription& subscription,
   const raft::LogIndex index = history_.find_index(subscription.position.epoch);
   const EpochRecord& next = history_.get_record(index + 1);
   // A lone write is not delayed, and neither is an epoch that queries already read.
-  if (!next.has_records || !history_.get_record(index).has_records ||
+  if (!next.has_records || !history_.get_epoch_record(index).has_records ||
       next.position.epoch <= closed_epoch || subscription.partitions.empty()) {
     return next.commit_time;
   }
@@ -144,7 +149,7 @@ MonotonicTime SliceFeed::compute_due_time(const Subscription& subscription,
 
 bool SliceFeed::verify_position(const Key& key, const Subscription& subscription) {
   const EpochPosition& position = subscription.position;
-  if (history_.get_record(history_.find_index(position.epoch)).position == position) return true;
+  if (history_.contains_position(position)) return true;
   const EpochPosition& oldest = history_.get_record(history_.get_first_index()).position;
   const bool is_trimmed = position.epoch < oldest.epoch;
   if (!is_trimmed) {
@@ -163,7 +168,8 @@ bool SliceFeed::send_delivery(const Key& key, Subscription& subscription, Epoch 
   EpochDelivery delivery{.subscription_id = key.second,
                          .committed_epoch = history_.get_last_epoch(),
                          .closed_epoch = closed_epoch,
-                         .horizon = history_.get_state().horizon};
+                         .horizon = history_.get_state().horizon,
+                         .leader = {report_target_}};
   const std::uint64_t max_bytes =
       std::min(kMaxDeliveryBytes, subscription.window_bytes - subscription.unconsumed_bytes);
   std::uint64_t byte_count = 0;
@@ -175,6 +181,7 @@ bool SliceFeed::send_delivery(const Key& key, Subscription& subscription, Epoch 
     const EpochRecord& previous = history_.get_record(index);
     if (previous.end_offset >= end_offset) break;
     const EpochRecord& record = history_.get_record(index + 1);
+    if (record.is_close_record) continue;
     DeliveredEpoch epoch{
         previous.position, record.position, record.timestamp,
         previous.timestamp / kDigestIntervalMs != record.timestamp / kDigestIntervalMs};

@@ -29,6 +29,9 @@ class SliceFeed {
   // True if `server` claims an epoch that this member does not have yet, so that its hash chain,
   // and with it the meaning of its reports, is unverified.
   bool is_ahead(ServerId server) const;
+  bool has_subscription(ServerId server) const;
+  // The leader to which the subscribers should report directly, if any.
+  void set_report_target(std::optional<ServerId> leader) { report_target_ = leader; }
 
   // Sends each subscriber one message, if its window and the schedule allow. Returns the time at
   // which more can be sent, or MonotonicTime::max().
@@ -76,6 +79,7 @@ class SliceFeed {
   LatencyHistogram& delivery_latency_;
   const std::uint64_t max_epoch_bytes_;  // Of one epoch's slices in an EpochDelivery.
   DeliverySchedule schedule_;
+  std::optional<ServerId> report_target_;
   std::map<Key, Subscription> subscriptions_;
 };
 

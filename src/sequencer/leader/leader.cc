@@ -168,6 +168,10 @@ std::optional<MonotonicTime> Leader::run_pending_work() {
       update_limits(now);
       commands_.execute_commands([this](AddressedReply reply) { send_reply(std::move(reply)); });
       admit_batches(now);
+      if (get_log_version() >= kFourthClusterVersion && !tail_.is_epoch_full() &&
+          pacer_.is_close_record_due(has_open_content(), now)) {
+        append_close_record();
+      }
     }
     const MonotonicTime seal_time =
         std::max(tail_.is_epoch_full()
@@ -204,7 +208,7 @@ void Leader::record_closed_epochs(MonotonicTime now) {
   for (; recorded_closed_index_ < history.get_last_index(); ++recorded_closed_index_) {
     const EpochRecord& record = history.get_record(recorded_closed_index_ + 1);
     if (record.position.epoch > progress.get_closed_epoch()) return;
-    counters.close_latency.record_duration(now - record.commit_time);
+    if (!record.is_close_record) counters.close_latency.record_duration(now - record.commit_time);
   }
 }
 
@@ -241,7 +245,7 @@ bool Leader::load_last_entry() {
 }
 
 std::uint64_t Leader::get_end_offset() const {
-  return history.get_last_record().end_offset +
+  return history.get_end_offset() +
          raft.get_log().get_bytes_after(history.get_last_index()) + tail_.open.byte_count;
 }
 
@@ -408,13 +412,24 @@ bool Leader::seal_epoch(MonotonicTime now) {
   pacer_.record_seal(tail_.last_epoch, has_open_content(), now);
   const raft::LogIndex index =
       raft.append_entry(raft::SharedBytes(std::move(payload)), std::move(tail_.open.voters));
-  GRAPH_CHECK(tail_.sealed.empty() || tail_.sealed.back().index + 1 == index,
+  GRAPH_CHECK(tail_.sealed.empty() || tail_.sealed.back().index < index,
               "entry {} does not follow the sealed entry {}", index, tail_.sealed.back().index);
   tail_.sealed.push_back({index, tail_.last_epoch, std::move(tail_.open.requests), now});
   if (!tail_.open.batches.empty())
     counters.seal_latency.record_duration(now - tail_.open.first_admission_time);
   tail_.open = {};
   return true;
+}
+
+void Leader::append_close_record() {
+  std::string payload;
+  ByteWriter writer(payload);
+  EpochEntry{tail_.last_epoch, tail_.clock.get_timestamp(), progress.get_closed_epoch()}.encode(
+      writer, get_log_version());
+  // Gateways follow the leader's feed, so the other members need not learn of the commit at once.
+  raft.get_replicator().defer_commit_notice(
+      raft.append_entry(raft::SharedBytes(std::move(payload))));
+  pacer_.mark_close_recorded();
 }
 
 void Leader::send_reply(AddressedReply reply) {

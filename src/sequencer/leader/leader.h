@@ -48,6 +48,10 @@ class Leader : private LeaderDependencies {
   std::string get_throttle_reason() const;
   const DigestComparer& get_digests() const { return digests_; }
   std::uint64_t get_held_bytes() const { return batches_.get_held_bytes(); }
+  // True while an epoch with content waits for its commit, its close or the record of that.
+  bool is_save_pending() const {
+    return pacer_.get_content_epoch() > history.get_state().closed_epoch;
+  }
   Duration get_epoch_interval() const { return pacer_.get_interval(); }
 
  private:
@@ -78,6 +82,7 @@ class Leader : private LeaderDependencies {
   // The version whose formats the open epoch may use.
   ClusterVersion get_log_version() const;
   bool seal_epoch(MonotonicTime now);
+  void append_close_record();
   void record_closed_epochs(MonotonicTime now);
   void send_reply(AddressedReply reply);
 

@@ -19,7 +19,11 @@ void ProbeQueue::add_probe(const GatewayRoute& route, const FreshnessProbe& prob
     if (context.loop.get_time() - epoch.seal_time < kMaxUnconfirmedSealAge) break;
     index = std::max(index, epoch.index);
   }
-  probes_.push_back({{route, probe.probe_id}, raft.get_replicator().request_read_round(), index});
+  raft::Replicator& replicator = raft.get_replicator();
+  const std::uint64_t round = probe.is_periodic.value == true
+                                  ? replicator.request_piggybacked_round(context.loop.get_time())
+                                  : replicator.request_read_round();
+  probes_.push_back({{route, probe.probe_id}, round, index});
 }
 
 void ProbeQueue::raise_min_index(raft::LogIndex index) {

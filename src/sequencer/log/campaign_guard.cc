@@ -82,8 +82,11 @@ bool CampaignGuard::scan_log() {
     const std::string_view payload = stored->payload.get_view();
     Result<EpochEntry> entry = decode_from_string<EpochEntry>(payload);
     if (!entry) continue;  // Applying it stops the member with the reason.
+    const EpochPosition previous = scanned_->positions.back();
     scanned_->positions.push_back(
-        {entry->epoch, compute_chain_hash(scanned_->positions.back().chain_hash, payload)});
+        entry->is_close_record(previous.epoch)
+            ? previous
+            : EpochPosition{entry->epoch, compute_chain_hash(previous.chain_hash, payload)});
     for (const MetadataUpdate& update : entry->metadata)
       apply_nonce_update(update, scanned_->nonces);
     scanned_->closed_epoch = std::max(scanned_->closed_epoch, entry->closed_epoch);
@@ -106,9 +109,12 @@ void CampaignGuard::update_quorum_rule() {
   // A leader records an epoch as closed only after it has applied that epoch.
   const Epoch committed_epoch = scanned_->closed_epoch;
   const std::vector<EpochPosition>& positions = scanned_->positions;
-  const auto first_unproven =
+  const auto next_epoch =
       std::ranges::upper_bound(positions, committed_epoch, {}, &EpochPosition::epoch);
-  if (first_unproven == positions.begin()) return;
+  if (next_epoch == positions.begin()) return;
+  // The close records after that epoch repeat its position, and may be uncommitted.
+  const auto first_unproven = std::next(
+      std::ranges::lower_bound(positions, std::prev(next_epoch)->epoch, {}, &EpochPosition::epoch));
   raft_.record_proven_commit_index(scanned_->index -
                                    static_cast<raft::LogIndex>(positions.end() - first_unproven));
   if (scanned_->fourth_version_epoch && scanned_->fourth_version_epoch <= committed_epoch)

@@ -1,4 +1,7 @@
-// The payload of one log entry, which is one epoch.
+// The payload of one log entry: an epoch or, from cluster version 4 on, a close record.
+//
+// A close record repeats the epoch and the timestamp of the entry before it, and changes only the
+// closed epoch. It is not part of the hash chain, and no storage server receives it.
 #pragma once
 
 #include <optional>
@@ -29,6 +32,8 @@ struct Surcharge {
 };
 
 struct EpochEntry {
+  bool is_close_record(Epoch previous_epoch) const { return epoch == previous_epoch; }
+
   Epoch epoch;
   TimestampMs timestamp = 0;
   Epoch closed_epoch;

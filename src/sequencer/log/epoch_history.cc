@@ -85,11 +85,10 @@ void EpochHistory::reset_to(raft::LogIndex index, ReplicatedState state, Monoton
   state_ = std::move(state);
   request_index_.update_from(state_.request_ids);
   base_ = {index, std::make_shared<const ReplicatedState>(state_)};
-  const std::uint64_t end_offset = records_.empty() ? 0 : records_.back().end_offset;
   records_ = {EpochRecord{.position = state_.position,
                           .timestamp = state_.timestamp,
                           .catalog = state_.catalog,
-                          .end_offset = end_offset,
+                          .end_offset = end_offset_,
                           .commit_time = now}};
   trim_points_.clear();
   prefix_ = {};
@@ -108,7 +107,19 @@ Status EpochHistory::apply_entry(std::string_view payload, MonotonicTime now) {
   Result<EpochEntry> entry = decode_from_string<EpochEntry>(payload);
   RETURN_IF_ERROR(entry);
   const TimestampMs previous_timestamp = state_.timestamp;
+  const std::uint64_t previous_offset = records_.back().end_offset;
+  const bool is_close_record = entry->is_close_record(get_last_epoch());
   state_.apply_entry(*entry, payload);
+  end_offset_ += payload.size();
+  if (is_close_record) {
+    records_.push_back({.position = state_.position,
+                        .timestamp = state_.timestamp,
+                        .catalog = state_.catalog,
+                        .end_offset = previous_offset,
+                        .commit_time = records_.back().commit_time,
+                        .is_close_record = true});
+    return {};
+  }
   request_index_.update_from(state_.request_ids);
 
   std::map<std::string_view, std::uint64_t> positions;
@@ -118,13 +129,11 @@ Status EpochHistory::apply_entry(std::string_view payload, MonotonicTime now) {
     has_records = has_records || !batch.records.empty();
   }
   records_.push_back({state_.position, state_.timestamp, state_.catalog, has_records,
-                      list_positions(positions), std::move(entry->metadata),
-                      records_.back().end_offset + payload.size(), now});
+                      list_positions(positions), std::move(entry->metadata), end_offset_, now});
   records_.back().surcharge = entry->surcharge;
   records_.back().stream_ends = list_stream_ends(*entry, records_.back().positions, state_);
-  const std::uint64_t end_offset = records_.back().end_offset;
   if (previous_timestamp / trim_interval_ms_ != state_.timestamp / trim_interval_ms_ ||
-      (end_offset - payload.size()) / trim_interval_bytes_ != end_offset / trim_interval_bytes_) {
+      previous_offset / trim_interval_bytes_ != end_offset_ / trim_interval_bytes_) {
     add_trim_point();
   }
   discard_expired_prefix();
@@ -171,6 +180,11 @@ const EpochRecord& EpochHistory::get_record(raft::LogIndex index) const {
   GRAPH_CHECK(index >= get_first_index() && index <= get_last_index(),
               "index {} is outside [{}, {}]", index, get_first_index(), get_last_index());
   return records_[index - base_.index];
+}
+
+const EpochRecord& EpochHistory::get_epoch_record(raft::LogIndex index) const {
+  while (get_record(index).is_close_record) --index;
+  return get_record(index);
 }
 
 raft::LogIndex EpochHistory::find_index(Epoch epoch) const {
@@ -270,6 +284,7 @@ std::optional<std::string> EpochHistory::encode_trimmed_epochs(const TrimPoint& 
   std::size_t byte_count = 0;
   for (raft::LogIndex index = base_.index; index <= point.index; ++index) {
     const EpochRecord& record = get_record(index);
+    if (record.is_close_record) continue;
     format::StoredTrimmedEpoch& stored = file.epochs.emplace_back(format::StoredTrimmedEpoch{
         record.position.epoch, record.position.chain_hash, record.timestamp});
     if (index == base_.index || record.catalog != get_record(index - 1).catalog) {

@@ -1,6 +1,9 @@
 // The committed epochs that the log still holds: the state after the last one, a small record for
 // each, and copies of the state at the points to which the log can be trimmed.
 // Invariant: the first record is the log's base. It may be after the horizon.
+//
+// There is one record for each log index. That of a close record (epoch_entry.h) repeats the
+// position, the times, the catalog and the end offset of its epoch, and has no changes.
 #pragma once
 
 #include <deque>
@@ -31,6 +34,7 @@ struct EpochRecord {
   MonotonicTime commit_time;
   std::vector<StreamEnd> stream_ends;  // For each of `positions`, while the log has the entry.
   Surcharge surcharge;
+  bool is_close_record = false;
 };
 
 struct TrimPoint {
@@ -67,9 +71,17 @@ class EpochHistory {
   raft::LogIndex get_last_index() const { return base_.index + records_.size() - 1; }
   const EpochRecord& get_record(raft::LogIndex index) const;
   const EpochRecord& get_last_record() const { return records_.back(); }
+  // The cumulative size of all entries. A close record counts toward the next epoch's end_offset.
+  std::uint64_t get_end_offset() const { return end_offset_; }
+  // The record of the epoch itself, if `index` is that of a close record.
+  const EpochRecord& get_epoch_record(raft::LogIndex index) const;
   // Both return the last record at or before the argument, or the first record if there is none.
+  // The record after it is thus that of an epoch.
   raft::LogIndex find_index(Epoch epoch) const;
   raft::LogIndex find_index_at_time(TimestampMs timestamp) const;
+  bool contains_position(const EpochPosition& position) const {
+    return get_record(find_index(position.epoch)).position == position;
+  }
   // An epoch at or before `timestamp`, or 0. It is the last such epoch unless that was trimmed.
   Epoch find_epoch_at_time(TimestampMs timestamp) const;
 
@@ -114,6 +126,7 @@ class EpochHistory {
   ReplicatedState state_;
   RequestIdIndex request_index_;
   TrimPoint base_;
+  std::uint64_t end_offset_ = 0;
   std::deque<EpochRecord> records_;
   std::deque<TrimPoint> trim_points_;
   TrimmedPrefix prefix_;

@@ -18,6 +18,8 @@ constexpr int kEpochsInFlight = 3;
 // A longer latency is a stall, which a longer interval would not relieve.
 constexpr Duration kMaxLatencySample = 600ms;
 constexpr int kSmoothingDivisor = 8;
+// A close waits this long for the next epoch, whose write would otherwise wait for its record's.
+constexpr Duration kMaxRecordDelay = 2ms;
 
 }  // namespace
 
@@ -40,6 +42,7 @@ void EpochPacer::record_seal(Epoch epoch, bool has_content, MonotonicTime now) {
   has_unrecorded_close_ = false;
   if (!has_content) return;
   last_content_time_ = now;
+  content_epoch_ = epoch;
   while (!unclosed_seals_.empty() && now - unclosed_seals_.front().second > kMaxLatencySample) {
     unclosed_seals_.pop_front();
   }
@@ -62,6 +65,11 @@ Duration EpochPacer::get_interval() const {
   const Duration min_interval = std::chrono::milliseconds(settings_.min_epoch_interval_ms);
   return std::min(kMaxInterval,
                   std::max({min_interval, fan_out_interval_, close_latency_ / kEpochsInFlight}));
+}
+
+bool EpochPacer::is_close_record_due(bool has_content, MonotonicTime now) const {
+  return has_unrecorded_close_ &&
+         (!has_content || get_seal_time(true, now) > now + kMaxRecordDelay);
 }
 
 MonotonicTime EpochPacer::get_seal_time(bool has_content, MonotonicTime now) const {

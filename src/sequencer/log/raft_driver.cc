@@ -32,7 +32,10 @@ struct LargeAppendRequest : raft::AppendRequest {
 
 raft::Options make_options(const SequencerSettings& settings) {
   const Duration election_timeout = std::chrono::milliseconds(settings.election_timeout_ms);
-  return {.election_timeout = election_timeout, .heartbeat_interval = election_timeout / 7};
+  const Duration heartbeat_interval = election_timeout / 7;
+  return {.election_timeout = election_timeout,
+          .heartbeat_interval = heartbeat_interval,
+          .max_piggyback_delay = std::min(raft::Options().max_piggyback_delay, heartbeat_interval)};
 }
 
 }  // namespace

@@ -100,6 +100,14 @@ void apply_batch(const LoggedBatch& batch, const ReplicatedState& state, StreamS
               stream.get_position(), batch.last_position);
 }
 
+void apply_close_record(const EpochEntry& entry, ReplicatedState& state) {
+  GRAPH_CHECK(has_fourth_version(state) && entry.timestamp == state.timestamp &&
+                  entry.closed_epoch <= entry.epoch && !entry.catalog && entry.metadata.empty() &&
+                  entry.batches.empty(),
+              "an entry repeats epoch {}, but is no close record", entry.epoch);
+  state.closed_epoch = std::max(state.closed_epoch, entry.closed_epoch);
+}
+
 // Returns the number of streams.
 std::uint64_t decode_header(ByteReader& reader, ReplicatedState& state) {
   format::read_format_version(reader, format::kNewestReplicatedFormat);
@@ -147,6 +155,7 @@ std::uint64_t compute_chain_hash(std::uint64_t previous_hash, std::string_view p
 }
 
 void ReplicatedState::apply_entry(const EpochEntry& entry, std::string_view payload) {
+  if (entry.is_close_record(position.epoch)) return apply_close_record(entry, *this);
   GRAPH_CHECK(entry.epoch > position.epoch && entry.timestamp > timestamp,
               "epoch {} at {} ms does not follow epoch {} at {} ms", entry.epoch, entry.timestamp,
               position.epoch, timestamp);

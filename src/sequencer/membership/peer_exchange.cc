@@ -14,11 +14,22 @@ constexpr Duration kMaxUpdateInterval = 100ms;
 // Reports are gathered for this long per server of the cluster: about 1 ms with 180 servers.
 constexpr Duration kGatherTimePerServer = 5us;
 constexpr Duration kFollowerReportInterval = 30ms;
+// With more storage servers, the members gather the reports, so that the leader gets few messages.
+constexpr std::int64_t kMaxDirectReporterCount = 64;
 constexpr Duration kPeerTimeout = 1s;
 constexpr Duration kWarningInterval = 10s;
 constexpr std::size_t kMaxQueuedBytes = std::size_t{64} << 20;
 
 }  // namespace
+
+void PeerExchange::adopt_catalog() {
+  const Catalog& catalog = history_.get_catalog();
+  // The catalog of epoch 0 is the configuration file's, which does not know the cluster's version.
+  uses_direct_reports_ =
+      catalog.version != Epoch() && catalog.cluster_version >= kFourthClusterVersion &&
+      std::ranges::count(catalog.topology.servers, true, &ServerDescriptor::is_storage) <=
+          kMaxDirectReporterCount;
+}
 
 void PeerExchange::handle_report(StorageReport report) {
   if (!progress_.record_report(report, context_.loop.get_time())) return;
@@ -48,8 +59,9 @@ MonotonicTime PeerExchange::send_updates(const std::vector<ServerId>& members,
   const MonotonicTime now = context_.loop.get_time();
   const Duration gather_time =
       kGatherTimePerServer * static_cast<int>(history_.get_catalog().topology.servers.size());
-  const Duration broadcast_delay =
-      leader ? std::max(gather_time, kFollowerReportInterval) : gather_time;
+  const Duration follower_delay =
+      uses_direct_reports_ ? kMaxUpdateInterval : kFollowerReportInterval;
+  const Duration broadcast_delay = leader ? std::max(gather_time, follower_delay) : gather_time;
   MonotonicTime due_time =
       broadcast_queue_.send_time +
       (broadcast_queue_.reports.empty() ? kMaxUpdateInterval : broadcast_delay);

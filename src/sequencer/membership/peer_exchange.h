@@ -1,7 +1,8 @@
 // What members tell each other outside Raft: their clocks, their state and their subscribers'
 // reports. The leader gets a report at once, because acknowledgements wait for the entry that
-// records a close. The other members get it within 30 ms, or at once while no leader is known, so
-// each can close epochs and trim its log by itself.
+// records a close. The other members get it within 30 ms (100 ms if the storage servers report
+// directly to the leader), or at once while no leader is known, so each can close epochs and trim
+// its log by itself.
 // Ownership: the constructor's arguments outlive the object.
 #pragma once
 
@@ -47,6 +48,10 @@ class PeerExchange {
                const MemberClock& clock)
       : context_(context), history_(history), progress_(progress), clock_(clock) {}
 
+  // True if the storage servers should send their reports to the leader, not through a member.
+  bool uses_direct_reports() const { return uses_direct_reports_; }
+  // Call when the history's catalog changes.
+  void adopt_catalog();
   // A report from a storage server itself.
   void handle_report(StorageReport report);
   void handle_update(ServerId sender, PeerUpdate update);
@@ -88,6 +93,7 @@ class PeerExchange {
   ProgressTable& progress_;
   const MemberClock& clock_;
   std::map<ServerId, Peer> peers_;
+  bool uses_direct_reports_ = false;
   ReportQueue leader_queue_;
   ReportQueue broadcast_queue_;
   mutable MonotonicTime next_warning_time_ = MonotonicTime::min();

@@ -136,8 +136,8 @@ void LogFollower::suspect_member(PartitionId partition) {
   }
 }
 
-void LogFollower::append_progress(ProgressReport& report, std::vector<ServerId>& members) const {
-  for (const auto& subscription : subscriptions_) subscription->append_progress(report, members);
+void LogFollower::append_progress(ProgressReport& report, ReportReceivers& receivers) const {
+  for (const auto& subscription : subscriptions_) subscription->append_progress(report, receivers);
 }
 
 }  // namespace epochgraph::storage

@@ -43,7 +43,7 @@ class LogFollower {
   // Called when a read has waited in vain for an epoch of `partition`.
   void suspect_member(PartitionId partition);
   // Adds the subscriptions to `report`, and their members to `members`.
-  void append_progress(ProgressReport& report, std::vector<ServerId>& members) const;
+  void append_progress(ProgressReport& report, ReportReceivers& receivers) const;
 
  private:
   void start_subscription(const std::vector<ReplicaPtr>& replicas, ServerId member);

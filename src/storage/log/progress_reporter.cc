@@ -12,18 +12,24 @@ namespace {
 constexpr Duration kReportInterval = kMaxReportInterval - 10ms;
 constexpr std::size_t kRecentDigestsPerReplica = 64;
 
-bool has_urgent_change(const ProgressReport& report, const ProgressReport& sent_report) {
-  const auto is_same_replica = [](const ReplicaProgress& left, const ReplicaProgress& right) {
-    return left.partition == right.partition && left.state == right.state &&
-           left.durable_epoch == right.durable_epoch;
-  };
-  const auto is_same_subscription = [](const SubscriptionProgress& left,
-                                       const SubscriptionProgress& right) {
-    return left.subscription_id == right.subscription_id &&
-           left.consumed_epoch == right.consumed_epoch;
-  };
-  return !std::ranges::equal(report.replicas, sent_report.replicas, is_same_replica) ||
-         !std::ranges::equal(report.subscriptions, sent_report.subscriptions, is_same_subscription);
+// Compares `field` of the elements with equal indexes.
+template <typename Element, typename Field>
+bool has_changed(const std::vector<Element>& current, const std::vector<Element>& sent,
+                 Field Element::* field) {
+  return !std::ranges::equal(current, sent, {}, field, field);
+}
+
+bool has_state_change(const ProgressReport& report, const ProgressReport& sent) {
+  return has_changed(report.replicas, sent.replicas, &ReplicaProgress::partition) ||
+         has_changed(report.replicas, sent.replicas, &ReplicaProgress::state) ||
+         has_changed(report.subscriptions, sent.subscriptions,
+                     &SubscriptionProgress::subscription_id);
+}
+
+bool has_epoch_change(const ProgressReport& report, const ProgressReport& sent) {
+  return has_changed(report.replicas, sent.replicas, &ReplicaProgress::durable_epoch) ||
+         (!report.direct_route.value && has_changed(report.subscriptions, sent.subscriptions,
+                                                    &SubscriptionProgress::consumed_epoch));
 }
 
 }  // namespace
@@ -38,24 +44,36 @@ ProgressReporter::ProgressReporter(StorageContext& context, const HostingCatalog
       report_{.incarnation = context.loop.generate_random()},
       report_timer_(context.loop, [this] {
         build_report();
-        send_report();
+        send_report(true);
       }) {}
 
 void ProgressReporter::report_changes() {
   build_report();
-  if (!report_timer_.is_running() || has_urgent_change(report_, sent_report_)) send_report();
+  if (!report_timer_.is_running() || has_state_change(report_, sent_report_) ||
+      receivers_.window_number != sent_window_number_) {
+    send_report(true);
+  } else if (has_epoch_change(report_, sent_report_)) {
+    send_report(!can_skip_members());
+  }
+}
+
+bool ProgressReporter::can_skip_members() const {
+  return report_.direct_route.value && !report_.headroom &&
+         context_.loop.get_time() < member_report_time_ + kFallbackReportInterval;
 }
 
 void ProgressReporter::build_report() {
   report_.replicas.clear();
   report_.subscriptions.clear();
-  members_.clear();
+  report_.direct_route = {};
+  receivers_.members.clear();
+  receivers_.window_number = 0;
   append_replicas(report_.replicas);
   // The leader completes a move to a serving replica, after which the former host deletes its own.
   for (ReplicaProgress& replica : report_.replicas) {
     if (!hosting_.is_durably_hosted(replica.partition)) replica.state = ReplicaState::kRecovering;
   }
-  append_subscriptions_(report_, members_);
+  append_subscriptions_(report_, receivers_);
 }
 
 void ProgressReporter::append_replicas(std::vector<ReplicaProgress>& replicas) const {
@@ -67,16 +85,26 @@ void ProgressReporter::append_replicas(std::vector<ReplicaProgress>& replicas) c
   }
 }
 
-void ProgressReporter::send_report() {
-  if (members_.empty()) {
+void ProgressReporter::send_report(bool includes_members) {
+  if (receivers_.members.empty()) {
     const std::vector<ServerId>& sequencers = hosting_.get_sequencers();
-    members_.push_back(sequencers[fallback_member_index_++ % sequencers.size()]);
+    receivers_.members.push_back(sequencers[fallback_member_index_++ % sequencers.size()]);
   }
   ++report_.report_number;
-  for (const ServerId member : members_) context_.messenger.send_message(member, report_);
+  const std::optional<DirectRoute>& route = report_.direct_route.value;
+  if (route) context_.messenger.send_message(route->leader, report_);
+  const MonotonicTime now = context_.loop.get_time();
+  if (includes_members) {
+    for (const ServerId member : receivers_.members) {
+      if (!route || member != route->leader) context_.messenger.send_message(member, report_);
+    }
+    member_report_time_ = now;
+    sent_window_number_ = receivers_.window_number;
+  }
   report_.headroom.reset();
   sent_report_ = report_;
-  report_timer_.restart_timer(kReportInterval);
+  report_timer_.restart_timer(
+      includes_members ? kReportInterval : member_report_time_ + kFallbackReportInterval - now);
 }
 
 void ProgressReporter::record_digest(const ReplicaDigest& digest) {
@@ -96,8 +124,9 @@ void ProgressReporter::send_position() {
   for (const auto& [partition, replica] : replica_set_.get_replicas()) {
     if (replica->get_applied_epoch() > newest.epoch) newest = replica->get_position();
   }
-  if (members_.empty() || newest.epoch == Epoch() || !has_loaded_disk(report_)) return;
-  context_.messenger.send_message(members_.front(), ForwardedPosition{context_.server_id, newest});
+  if (receivers_.members.empty() || newest.epoch == Epoch() || !has_loaded_disk(report_)) return;
+  context_.messenger.send_message(receivers_.members.front(),
+                                  ForwardedPosition{context_.server_id, newest});
 }
 
 void ProgressReporter::send_statistics() {
@@ -117,8 +146,8 @@ void ProgressReporter::send_statistics() {
   for (const ServerId member : hosting_.get_sequencers()) {
     if (!copies.origins.empty()) context_.messenger.send_message(member, copies);
   }
-  if (members_.empty() || statistics.digests.empty()) return;
-  context_.messenger.send_message(members_.front(), statistics);
+  if (receivers_.members.empty() || statistics.digests.empty()) return;
+  context_.messenger.send_message(receivers_.members.front(), statistics);
 }
 
 }  // namespace epochgraph::storage

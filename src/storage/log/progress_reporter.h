@@ -8,6 +8,7 @@
 #include <vector>
 
 #include "storage/hosting_catalog.h"
+#include "storage/log/report_receivers.h"
 #include "storage/replica_set.h"
 #include "storage/scheduling.h"
 
@@ -17,7 +18,7 @@ class ProgressReporter {
  public:
   // Adds the current subscriptions to a report, and their members to the second argument. Sets
   // is_progressing of the report's replicas.
-  using SubscriptionSource = absl::AnyInvocable<void(ProgressReport&, std::vector<ServerId>&)>;
+  using SubscriptionSource = absl::AnyInvocable<void(ProgressReport&, ReportReceivers&)>;
 
   ProgressReporter(StorageContext& context, const HostingCatalog& hosting,
                    const ReplicaSet& replica_set, SubscriptionSource append_subscriptions);
@@ -40,7 +41,9 @@ class ProgressReporter {
   // An election needs the chain hash also while no subscription is renewed.
   void send_position();
   void build_report();
-  void send_report();
+  // True if only the leader needs `report_` now.
+  bool can_skip_members() const;
+  void send_report(bool includes_members);
 
   StorageContext& context_;
   const HostingCatalog& hosting_;
@@ -48,7 +51,10 @@ class ProgressReporter {
   SubscriptionSource append_subscriptions_;
   ProgressReport report_;
   ProgressReport sent_report_;
-  std::vector<ServerId> members_;
+  ReportReceivers receivers_;
+  // Both are of the last report to the members.
+  MonotonicTime member_report_time_;
+  std::uint64_t sent_window_number_ = 0;
   std::size_t fallback_member_index_ = 0;
   OwnedTimer report_timer_;
 

@@ -319,6 +319,7 @@ void Subscription::handle_delivery(EpochDelivery& delivery) {
   dependencies_.replica_set.record_cluster_epochs(delivery.closed_epoch, delivery.horizon);
   dependencies_.replica_set.record_committed_epoch(delivery.committed_epoch);
   member_closed_epoch_ = delivery.closed_epoch;
+  link_.leader = delivery.leader.value;
   bool needs_sync = false;
   for (DeliveredEpoch& epoch : delivery.epochs) {
     if (epoch.position.epoch <= position_.epoch) continue;
@@ -452,13 +453,15 @@ void Subscription::update_consumed_epoch() {
          unconsumed_epochs_.front().epoch <= applier_.get_completed_epoch() &&
          unconsumed_epochs_.front().required_position <= dependencies_.wal.get_synced_position()) {
     consumed_epoch_ = std::max(consumed_epoch_, unconsumed_epochs_.front().epoch);
+    consumed_bytes_ += unconsumed_epochs_.front().record_bytes;
     unconsumed_epochs_.pop_front();
     last_activity_time_ = context_.loop.get_time();
   }
 }
 
-void Subscription::append_progress(ProgressReport& report, std::vector<ServerId>& members) const {
+void Subscription::append_progress(ProgressReport& report, ReportReceivers& receivers) const {
   if (is_closed_) return;
+  std::vector<ServerId>& members = receivers.members;
   const auto append_link = [&](const MemberLink& link) {
     report.subscriptions.push_back({link.id, consumed_epoch_});
     if (std::ranges::find(members, link.member) == members.end()) members.push_back(link.member);
@@ -472,6 +475,10 @@ void Subscription::append_progress(ProgressReport& report, std::vector<ServerId>
   }
   append_link(link_);
   if (trial_link_) append_link(*trial_link_);
+  receivers.window_number += consumed_bytes_ / (kWindowBytes / 4);
+  report.direct_route = {};
+  if (link_.leader && is_caught_up_ && !is_buffering_ && report.subscriptions.size() == 1)
+    report.direct_route.value = {*link_.leader, position_};
 }
 
 }  // namespace epochgraph::storage

@@ -14,6 +14,7 @@
 
 #include "storage/hosting_catalog.h"
 #include "storage/log/epoch_applier.h"
+#include "storage/log/report_receivers.h"
 #include "storage/log/wal_appender.h"
 #include "storage/spill_queue.h"
 
@@ -67,8 +68,8 @@ class Subscription {
   ServerId get_member() const { return link_.member; }
   // Releases flow control for what is applied and synced. Called after each WAL sync.
   void update_consumed_epoch();
-  // Adds this subscription to `report`, and its members to `members`.
-  void append_progress(ProgressReport& report, std::vector<ServerId>& members) const;
+  // Adds this subscription to `report`, and its members to `receivers`.
+  void append_progress(ProgressReport& report, ReportReceivers& receivers) const;
 
  private:
   // The SliceParts of one epoch that have arrived so far.
@@ -83,6 +84,7 @@ class Subscription {
     std::uint64_t id = 0;
     MonotonicTime start_time;  // Or that of its last DeliveryPending.
     PartialEpoch partial_epoch;
+    std::optional<ServerId> leader;  // See EpochDelivery::leader.
   };
   struct UnconsumedEpoch {
     Epoch epoch;
@@ -136,6 +138,7 @@ class Subscription {
   EpochApplier applier_;
   EpochPosition position_;
   Epoch consumed_epoch_;
+  std::uint64_t consumed_bytes_ = 0;
   std::deque<UnconsumedEpoch> unconsumed_epochs_;
   // Epochs up to `position_` that the WAL and the applier lack. They count as consumed.
   std::optional<SpillQueue> buffered_records_;  // Present while buffering and not closed.

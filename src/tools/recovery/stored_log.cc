@@ -53,9 +53,10 @@ StoredLog read_stored_log(const std::string& data_directory, const CommittedPosi
   if (positions.is_contradicted(position)) contradicted_epoch = position.epoch;
   visit_entries(store, loaded.raft_state.log,
                 [&](const EpochEntry& entry, std::string_view payload) {
+                  result.closed_epoch = std::max(result.closed_epoch, entry.closed_epoch);
+                  if (entry.is_close_record(position.epoch)) return;
                   position = {entry.epoch, compute_chain_hash(position.chain_hash, payload)};
                   result.committed_positions.push_back(position);
-                  result.closed_epoch = std::max(result.closed_epoch, entry.closed_epoch);
                   if (positions.contains_position(position)) committed_epoch = entry.epoch;
                   if (!contradicted_epoch && positions.is_contradicted(position))
                     contradicted_epoch = entry.epoch;
@@ -71,7 +72,9 @@ StoredLog read_stored_log(const std::string& data_directory, const CommittedPosi
 
   visit_entries(store, loaded.raft_state.log,
                 [&](const EpochEntry& entry, std::string_view payload) {
-                  if (entry.epoch > committed_epoch || result.first_incomplete_epoch) return;
+                  if (entry.epoch > committed_epoch || result.first_incomplete_epoch ||
+                      entry.is_close_record(state.position.epoch))
+                    return;
                   if (const auto partition = partitions.find_incomplete_partition(
                           entry.epoch, entry.catalog.has_value(), list_record_sequences(entry))) {
                     result.first_incomplete_epoch = {entry.epoch, *partition};
