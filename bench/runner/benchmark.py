@@ -1,12 +1,14 @@
 """scripts/bench: prepares a cluster, performs the runs and collects one report."""
 
 import contextlib
+import functools
 import itertools
 import json
 import sys
 import time
 from concurrent.futures import ThreadPoolExecutor
 
+from .backfill import perform_backfill_runs
 from .checkout_profile import add_checkout_figures, get_checkout_arguments
 from .cluster import Cluster, LocalCluster, create_directory, discard_cluster, run_command
 from .cpu_pinning import list_client_cpus, pin_driver
@@ -153,13 +155,15 @@ class Benchmark:
                 arguments += ["--connections", BOLT_CONNECTION_COUNT]
         return arguments
 
-    def measure_run(self, arguments, seconds, fault=None, on_measuring=None):
+    def measure_run(self, arguments, seconds, fault=None, on_measuring=None, on_start=None):
         cpus = [] if self.options.driver_cpus else list_client_cpus(self.cluster.get_nodes())
         arguments = arguments + (["--busy-poll"] if len(cpus) > 1 else [])
 
         def pin_run(driver_pid):
             if cpus:
                 pin_driver(driver_pid, cpus, arguments[arguments.index("--event-rate") + 1])
+            if on_start:
+                on_start()
 
         cpu_list = self.options.driver_cpus
         stream = TOPIC_STREAM if self.kafka_brokers else STREAM
@@ -183,7 +187,9 @@ class Benchmark:
         if not wait_until_healthy(self.cluster):
             raise BenchmarkError(f"the cluster is not healthy: {self.cluster.get_status()}")
 
-    def perform_run(self, query_rate, event_rate, fault_name=None):
+    def perform_run(
+        self, query_rate, event_rate, fault_name=None, on_start=None, on_measuring=None
+    ):
         options = self.options
         self.require_healthy_cluster()
         if fault_name:
@@ -195,7 +201,9 @@ class Benchmark:
         arguments = self.get_driver_arguments(query_rate, event_rate) + options.driver_args
         arguments += ["--wait-accepted"] if fault_name == "pause-partition" else []
         fault = (fault_name, options.fault_at, options.fault_seconds, self.kafka_brokers)
-        run = self.measure_run(arguments, options.seconds, fault if fault_name else None)
+        run = self.measure_run(
+            arguments, options.seconds, fault if fault_name else None, on_measuring, on_start
+        )
         run.update(query_rate=query_rate, event_rate=event_rate)
         run["is_sustained"] = is_sustained(run, options.max_p99_ms)
         if self.is_checkout_profile():
@@ -216,6 +224,11 @@ class Benchmark:
             return search_capacity(query_rate, lambda rate: self.perform_run(rate, event_rate))
         if options.capacity == "events":
             return search_capacity(event_rate, lambda rate: self.perform_run(query_rate, rate))
+        if options.backfill:
+            return perform_backfill_runs(
+                *(self.cluster, self.state_directory, options.backfill, options.seconds),
+                functools.partial(self.perform_run, query_rate, event_rate, None),
+            )
         plan = itertools.product(options.query_rate, options.event_rate, options.fault or [None])
         return list(itertools.starmap(self.perform_run, plan))
 

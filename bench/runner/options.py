@@ -118,6 +118,12 @@ def add_workload_options(group):
         metavar="BROKERS",
         help=f"map the events from the empty topic {TOPIC} (default: start three brokers)",
     )
+    add(
+        "--backfill",
+        type=parse_positive_integer,
+        metavar="ROWS",
+        help="compare runs alone and beside an import, whose rows must outlast a run",
+    )
     add("--template", help="send only this query template; `all`: every one in each request")
     add("--no-check", action="store_true", help="skip the oracle, for tuning runs")
     add(
@@ -207,6 +213,10 @@ def parse_options(arguments=None):
         parser.error(f"--scale {options.scale} is not between 0.001 and 100")
     if options.url and (options.fault or options.protocol != "http"):
         parser.error("--fault and --protocol need a local cluster, not --url")
+    if options.backfill and (options.capacity or options.fault or options.schema):
+        parser.error("--backfill excludes --capacity, --fault and --schema")
+    if options.backfill and not options.event_rate[0]:
+        parser.error("--backfill needs a positive --event-rate")
     if options.capacity and options.no_check:
         parser.error("--capacity excludes --no-check")
     if options.kafka and (options.schema or "pause-partition" in options.fault):

@@ -46,6 +46,12 @@ def format_latencies(report):
     return format_table(header, rows)
 
 
+def format_run_name(run: dict) -> str:
+    if "import_priority" in run:
+        return f"beside a {run['import_priority']} import"
+    return run.get("fault", {}).get("name", f"{run['query_rate']:,.0f} + {run['event_rate']:,.0f}")
+
+
 def format_runs(runs):
     figures = {
         "queries/s": "queries_per_second",
@@ -59,7 +65,7 @@ def format_runs(runs):
         "cores": "server_cpu_cores",
     }
     rows = [
-        [run.get("fault", {}).get("name", f"{run['query_rate']:,.0f} + {run['event_rate']:,.0f}")]
+        [format_run_name(run)]
         + [run[figure] for figure in figures.values()]
         + ["yes" if run["is_sustained"] else "no"]
         for run in runs
@@ -103,6 +109,13 @@ def format_details(report):
             f"{format_percent(report['late_ratio'])} late; p99 of the largest merchant over that "
             f"of all: {get('largest_merchant_p99_ratio')}; "
             f"{get('sampled_request_count')} sampled with every feature"
+        )
+    if backfill := report.get("backfill"):
+        lines["Backfill"] = (
+            f"{get('imported_rows_per_second')} rows/s, "
+            f"{format_percent(backfill['spare_capacity_ratio'])} of the spare capacity; "
+            f"acknowledgement p99 {format_number(backfill['acknowledgement_p99_ratio'])} times "
+            f"the {format_number(backfill['alone_p99_ms'])} ms without it"
         )
     if "memory_growth_ratio" in report:
         lines[

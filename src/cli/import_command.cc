@@ -24,6 +24,7 @@ struct ImportOptions {
   bool is_dry_run = false;
   bool is_abort = false;
   bool is_online = false;
+  IngestPriority priority = IngestPriority::kBackfill;
   std::uint32_t wait_seconds = kDefaultWaitSeconds;
   std::optional<std::size_t> run;
   Shard shard;
@@ -38,6 +39,7 @@ Acknowledgement load_events(const ImportOptions& options, const ImportFiles& fil
   for (std::size_t index = 0; index < options.thread_count; ++index) {
     senders.emplace_back(options.client, index, stream, options.retry_seconds * 1s);
     senders.back().mark_urls_as_verified();
+    senders.back().set_priority(options.priority);
   }
   ProgressBar progress("Loading", files.get_row_count() - accepted_seq);
   std::atomic<bool> has_failed = false;
@@ -171,6 +173,7 @@ void add_import_command(CLI::App& app) {
   command.add_flag("--new-rows", options.has_new_rows,
                    "With --id-from: the graph has none of these rows under row numbers");
   add_thread_option(command, options.thread_count, "Blocks in flight");
+  add_priority_option(command, options.priority);
   add_retry_option(command, options.retry_seconds);
   add_wait_option(command, options.wait_seconds);
   options.shard_count_option = add_shard_options(command, options.shard);

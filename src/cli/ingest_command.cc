@@ -18,6 +18,7 @@ struct IngestOptions {
   std::string path = "-";
   std::uint32_t retry_seconds = 60;
   bool is_resumed = false;
+  IngestPriority priority = IngestPriority::kLive;
 };
 
 // Unlike InputFile, returns what has arrived, so that a slow producer's events are not delayed.
@@ -57,6 +58,7 @@ void ingest_events(const IngestOptions& options) {
   ReplayVerifier verifier;
   EventSender sender(options.client, 0, options.stream, options.retry_seconds * 1s,
                      {.verifier = &verifier, .requires_verification = !options.is_resumed});
+  sender.set_priority(options.priority);
   std::string text;
   std::string last_line;
   std::int64_t sent_line_count = 0;
@@ -103,6 +105,7 @@ void add_ingest_command(CLI::App& app) {
       ->required();
   command.add_flag("--resume", options.is_resumed,
                    "Also skip repeated events that are too old to be verified");
+  add_priority_option(command, options.priority);
   add_client_options(command, options.client);
   add_retry_option(command, options.retry_seconds);
   command.footer(

@@ -20,6 +20,8 @@ constexpr std::size_t kBatchLimitDivisor = 4;
 // A source on a full node still has to read the deletes that free memory.
 constexpr std::uint64_t kMinBufferBytes = std::uint64_t{8} << 20;
 constexpr std::size_t kMaxUnreachedSamples = 256;
+// Above the time of a failover.
+constexpr TimestampMs kMaxLiveLagMs = 5000;
 
 bool has_error_field(const Error& error, std::string_view name) {
   return std::ranges::any_of(error.fields, [&](const auto& field) { return field.name == name; });
@@ -85,12 +87,25 @@ void SourceConsumer::run_tick() {
   channel_->publish_view(timeline.get_newest_catalog(), timeline.get_newest_epoch());
   if (context_.loop.get_time() > counters_->batch_limit_expiry)
     counters_->max_batch_bytes = SIZE_MAX;
-  channel_->set_max_batch_bytes(counters_->max_batch_bytes);
+  // The leader cannot divide a source's batch.
+  channel_->set_max_batch_bytes(
+      std::min(counters_->max_batch_bytes,
+               compute_priority() == IngestPriority::kLive ? SIZE_MAX : kBackfillPartBytes));
   submit_batches();
   if (!is_heartbeat_pending_ && context_.loop.get_time() - heartbeat_time_ >= kHeartbeatInterval) {
     if (are_positions_verified_ && !is_halted()) advance_watermark();
     send_heartbeat();
   }
+}
+
+IngestPriority SourceConsumer::compute_priority() const {
+  const EpochTimeline& timeline = context_.get_timeline();
+  const SourceWatermark watermark = source_.progress.watermark;
+  const TimelineEntry* entry = timeline.find_entry_from(watermark);
+  const bool is_behind = watermark == SourceWatermark() || watermark < timeline.get_horizon() ||
+                         (entry != nullptr &&
+                          timeline.get_newest_entry().timestamp - entry->timestamp > kMaxLiveLagMs);
+  return is_behind ? IngestPriority::kBackfill : IngestPriority::kLive;
 }
 
 void SourceConsumer::request_handover() {
@@ -212,7 +227,8 @@ void SourceConsumer::submit_batch(std::uint64_t id, PendingBatch& pending) {
        .last_position = static_cast<std::uint64_t>(batch.next_offset),
        .metadata = std::move(updates),
        .condition = lease_condition_,
-       .validation = {BatchValidation{batch.catalog_version}}},
+       .validation = {BatchValidation{batch.catalog_version}},
+       .priority = {compute_priority()}},
       batch.records, context_.loop.get_time() + kSubmitTimeout,
       bind_weakly([this, id](const Result<Acceptance>& acceptance) {
         handle_outcome(id, acceptance ? Status() : acceptance.get_error());

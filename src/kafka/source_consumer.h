@@ -94,6 +94,8 @@ class SourceConsumer : public std::enable_shared_from_this<SourceConsumer> {
   std::int64_t reserve_buffers(ClientProperties& properties);
   void append_binding_update(std::vector<MetadataUpdate>& updates);
   void append_anchor_updates(std::vector<MetadataUpdate>& updates);
+  // kBackfill while the source is far behind its topic.
+  IngestPriority compute_priority() const;
   void submit_batches();
   void submit_batch(std::uint64_t id, PendingBatch& pending);
   void handle_outcome(std::uint64_t id, const Status& status);

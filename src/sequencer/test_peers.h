@@ -63,7 +63,8 @@ class FakeStorage {
   std::vector<std::int64_t> node_ids;  // Of all records of all partitions.
   std::optional<SubscriptionFailure> last_failure;
   bool has_diverged = false;
-  bool is_progressing = false;  // If set, its replicas hold a lease on the log.
+  bool is_progressing = false;       // If set, its replicas hold a lease on the log.
+  Duration apply_time_per_record{};  // If not 0, it sets `durable_epoch`.
   // If set, reported instead of the newest epoch.
   std::optional<Epoch> durable_epoch;
   std::optional<Epoch> restart_epoch;
@@ -78,6 +79,7 @@ class FakeStorage {
       position = epoch.position;
       timestamp = epoch.timestamp;
       if (epoch.catalog) catalog_ = *epoch.catalog;
+      const std::size_t previous_record_count = node_ids.size();
       for (const PartitionSlice& slice : epoch.slices) {
         if (slice.partition == kPositionSliceId) continue;
         for (ByteReader reader(slice.records); !reader.is_at_end();) {
@@ -86,9 +88,21 @@ class FakeStorage {
           node_ids.push_back(record.node.id.bits);
         }
       }
+      if (apply_time_per_record != Duration()) delay_epoch(node_ids.size() - previous_record_count);
     }
     delivery_time_ = context_.loop.get_time();
     send_report();
+  }
+
+  void delay_epoch(std::size_t record_count) {
+    const MonotonicTime now = context_.loop.get_time();
+    if (!durable_epoch) durable_epoch = Epoch(position.epoch.value - 1);
+    apply_end_time_ =
+        std::max(apply_end_time_, now) + apply_time_per_record * static_cast<int>(record_count);
+    context_.loop.start_timer(apply_end_time_ - now, [this, epoch = position.epoch] {
+      durable_epoch = std::max(*durable_epoch, epoch);
+      send_report();
+    });
   }
 
   void send_report() {
@@ -120,6 +134,7 @@ class FakeStorage {
   const std::uint64_t incarnation_ = context_.loop.get_time().time_since_epoch().count();
   std::uint64_t report_number_ = 0;
   MonotonicTime delivery_time_;
+  MonotonicTime apply_end_time_ = MonotonicTime::min();
 };
 
 // Follows the feed, and keeps the replies to the requests that a test sends through it.

@@ -70,6 +70,21 @@ Error EventSender::make_unverified_error() const {
       accepted_seq_);
 }
 
+Result<std::string> EventSender::post_events(std::string_view body, std::string_view wait,
+                                             bool is_divisible) {
+  Result<std::string> reply =
+      client_.send_with_retries({.method = "POST",
+                                 .target = fmt::format("{}?wait={}{}", target_, wait,
+                                                       is_backfill_ ? "&priority=backfill" : ""),
+                                 .body = body,
+                                 .is_divisible = is_divisible},
+                                retry_duration_);
+  // A gateway of 0.2.1 refuses the parameter.
+  if (reply || !is_backfill_ || reply.get_error().code != ErrorCode::kInvalidRequest) return reply;
+  is_backfill_ = false;
+  return post_events(body, wait, is_divisible);
+}
+
 Result<std::string_view> EventSender::select_body(std::string_view lines) const {
   const std::string_view body = take_leading_lines(lines, max_request_bytes_);
   if (!is_verification_pending()) return body;
@@ -116,11 +131,7 @@ Status EventSender::send_lines(std::string_view lines) {
     const Result<std::string> reply =
         find_last_line(body).empty()
             ? std::string()
-            : client_.send_with_retries({.method = "POST",
-                                         .target = target_ + "?wait=accepted",
-                                         .body = body,
-                                         .is_divisible = body.find('\n') < body.size() - 1},
-                                        retry_duration_);
+            : post_events(body, "accepted", body.find('\n') < body.size() - 1);
     if (reply) {
       if (!reply->empty()) RETURN_IF_ERROR(handle_reply(body, *reply));
       offset += body.size();
@@ -167,8 +178,7 @@ Result<Acknowledgement> EventSender::wait_for_acknowledgement(std::string_view l
       get_thread_runtime().get_time() + std::max(retry_duration_, kMinAcknowledgementTimeout);
   // `last_line` may repeat an earlier event. A request without events returns the positions.
   for (std::string_view body = last_line;; body = {}) {
-    const Result<std::string> reply =
-        client_.send_with_retries({"POST", target_, body}, retry_duration_);
+    const Result<std::string> reply = post_events(body, "acknowledged", false);
     if (!reply && !body.empty() && is_uncompared_refusal(reply.get_error())) {
       accepted_seq_ = std::max(accepted_seq_, parse_first_seq(body));
       continue;
@@ -210,6 +220,19 @@ void add_retry_option(CLI::App& command, std::uint32_t& retry_seconds) {
       .add_option("--retry-seconds", retry_seconds,
                   fmt::format("How long a failed request is repeated (default {})", retry_seconds))
       ->type_name("N");
+}
+
+void add_priority_option(CLI::App& command, IngestPriority& priority) {
+  command
+      .add_option_function<std::string>(
+          "--priority",
+          [&priority](const std::string& name) {
+            priority = name == "live" ? IngestPriority::kLive : IngestPriority::kBackfill;
+          },
+          fmt::format("backfill gets only the capacity that live streams leave (default {})",
+                      priority == IngestPriority::kLive ? "live" : "backfill"))
+      ->type_name("live|backfill")
+      ->check(CLI::IsMember({"live", "backfill"}).description(""));
 }
 
 void add_thread_option(CLI::App& command, std::size_t& thread_count, std::string_view meaning) {

@@ -9,6 +9,7 @@
 #include <string>
 
 #include "model/scalar.h"
+#include "rpc/ingest_priority.h"
 #include "tools/api_client.h"
 #include "tools/replay_verifier.h"
 
@@ -36,6 +37,9 @@ class EventSender {
 
   // Another client has had an answer from the same URLs, so the first request is retried too.
   void mark_urls_as_verified() { client_.mark_urls_as_verified(); }
+  void set_priority(IngestPriority priority) {
+    is_backfill_ = priority == IngestPriority::kBackfill;
+  }
   // Returns once the sequencers have accepted all of `lines`, in as many requests as the gateway's
   // size limit requires. An error's field "line" counts from the start of `lines`.
   Status send_lines(std::string_view lines);
@@ -47,6 +51,7 @@ class EventSender {
   std::uint64_t get_skipped_count() const { return skipped_count_; }
 
  private:
+  Result<std::string> post_events(std::string_view body, std::string_view wait, bool is_divisible);
   // The leading lines of `lines` that the next request holds.
   Result<std::string_view> select_body(std::string_view lines) const;
   Status handle_reply(std::string_view body, const std::string& reply);
@@ -60,6 +65,7 @@ class EventSender {
   Duration retry_duration_;
   ReplayPolicy replay_policy_;
   std::size_t max_request_bytes_;
+  bool is_backfill_ = false;
   std::uint64_t skipped_count_ = 0;
   std::uint64_t accepted_seq_ = 0;  // The highest in a reply to send_lines.
 };
@@ -74,6 +80,9 @@ void append_json_value(const Scalar& value, std::string& json);
 
 // Adds --retry-seconds.
 void add_retry_option(CLI::App& command, std::uint32_t& retry_seconds);
+
+// Adds --priority.
+void add_priority_option(CLI::App& command, IngestPriority& priority);
 
 // Adds --threads. `meaning` says what each thread does, as in "Requests in flight".
 void add_thread_option(CLI::App& command, std::size_t& thread_count, std::string_view meaning);

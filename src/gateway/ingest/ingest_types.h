@@ -10,6 +10,7 @@
 #include "base/ids.h"
 #include "base/result.h"
 #include "base/time.h"
+#include "rpc/ingest_priority.h"
 #include "rpc/replay_sums.h"
 
 namespace epochgraph {
@@ -25,6 +26,7 @@ struct IngestRequest {
   IngestWait wait = IngestWait::kAcknowledged;
   Duration timeout = 10s;
   std::optional<MonotonicTime> start_time;  // When the first byte arrived.
+  IngestPriority priority = IngestPriority::kLive;
 };
 
 struct StreamProgress {

@@ -98,9 +98,11 @@ void Ingester::ingest_events(IngestRequest request, StreamCallback callback) {
       std::make_shared<Job>(Job{std::move(request), std::move(callback), now, deadline});
   job->parse_reservation = std::move(parse_reservation);
   const std::size_t pending_bytes = get_pending_bytes();
+  // Backfill leaves half of the limit to live requests.
+  const std::int64_t byte_limit =
+      compute_byte_limit() / (job->request.priority == IngestPriority::kBackfill ? 2 : 1);
   const bool is_full =
-      pending_bytes > 0 &&
-      std::cmp_greater(pending_bytes + job->request.body.size(), compute_byte_limit());
+      pending_bytes > 0 && std::cmp_greater(pending_bytes + job->request.body.size(), byte_limit);
   if (is_full && may_unblock_early_requests(job->request)) {
     job->is_unblocking = has_unblocking_job_ = true;
   } else if (is_full) {
@@ -113,6 +115,8 @@ void Ingester::ingest_events(IngestRequest request, StreamCallback callback) {
     reserved_bytes_ += job->reserved_bytes;
   }
   body_bytes_ += job->request.body.size();
+  if (job->request.priority == IngestPriority::kBackfill)
+    backfill_body_bytes_ += job->request.body.size();
   reservation_.set_held_bytes(body_bytes_);
   parse_body(job);
 }
@@ -154,6 +158,8 @@ void Ingester::refuse_job(const JobPtr& job) {
     error.message += fmt::format(", and its available memory allows {}{}", byte_limit,
                                  memory_.describe_largest_consumers());
   }
+  if (job->request.priority == IngestPriority::kBackfill)
+    error.message += ", of which backfill may use half";
   if (const std::string_view reason = submitter_.get_throttle_message(); !reason.empty()) {
     error.message += fmt::format("; {}", reason);
   }
@@ -184,7 +190,10 @@ void Ingester::parse_body(const JobPtr& job) {
                                 "the timeout elapsed before this gateway had parsed the events"));
   });
   // A backlog of small requests is a bulk load too.
-  loop_.run_on_worker(select_event_queue(body_bytes_), std::move(parse_events), [this, job] {
+  const WorkerQueue queue = job->request.priority == IngestPriority::kBackfill
+                                ? WorkerQueue::kLargeInput
+                                : select_event_queue(body_bytes_ - backfill_body_bytes_);
+  loop_.run_on_worker(queue, std::move(parse_events), [this, job] {
     loop_.cancel_timer(job->parse_timer);
     job->callback ? handle_parsed_body(job) : release_body(*job);
   });
@@ -218,7 +227,8 @@ void Ingester::handle_parsed_body(const JobPtr& job) {
       {.stream = job->request.stream,
        .previous_position = batch.first_seq - 1,
        .last_position = job->last_seq,
-       .validation = {BatchValidation{job->catalog->version, std::move(batch.alternative_hashes)}}},
+       .validation = {BatchValidation{job->catalog->version, std::move(batch.alternative_hashes)}},
+       .priority = {job->request.priority}},
       std::move(batch.records), job->deadline,
       [this, job, is_early_job](Result<Acceptance> acceptance) {
         early_job_count_ -= is_early_job ? 1 : 0;
@@ -258,6 +268,8 @@ void Ingester::release_body(Job& job) {
   GRAPH_CHECK(job.request.body.size() <= body_bytes_, "a body has {} of the {} counted bytes",
               job.request.body.size(), body_bytes_);
   body_bytes_ -= job.request.body.size();
+  if (job.request.priority == IngestPriority::kBackfill)
+    backfill_body_bytes_ -= job.request.body.size();
   reservation_.set_held_bytes(body_bytes_);
   std::string().swap(job.request.body);
   job.parse_reservation.release_promised_bytes();
@@ -304,6 +316,8 @@ void Ingester::acknowledge_job(const JobPtr& job, Acceptance acceptance) {
     finish_job(*job, progress);
   };
   if (!acceptance.suppression) return send_reply(0);
+  // The report covers one epoch, but the events may be in several.
+  if (job->request.priority == IngestPriority::kBackfill) return send_reply(std::nullopt);
   suppression_counter_.count_upserts(
       std::move(acceptance.new_records), acceptance.epoch, *std::move(acceptance.suppression),
       std::min(job->deadline, loop_.get_time() + kSuppressionCountTimeout), std::move(send_reply));

@@ -72,6 +72,7 @@ class Ingester {
   MemoryBudget& memory_;
   MemoryReservation reservation_{memory_, MemoryConsumer::kIngestRequests};  // Of body_bytes_.
   std::size_t body_bytes_ = 0;  // Also of the records that are kept for `suppression_counter_`.
+  std::size_t backfill_body_bytes_ = 0;
   // Of requests without upserts that arrived while others filled max_ingest_bytes.
   std::size_t reserved_bytes_ = 0;
   // Submitted requests that the leader may be holding for their predecessors.

@@ -19,7 +19,19 @@ constexpr std::size_t kSubmissionOverheadBytes = 1024;
 constexpr std::size_t kMaxCommandCount = 4096;
 constexpr Duration kThrottleReportTime = 15s;
 
+// Has a channel of its own, so that live batches pass it within the connection.
+struct BackfillBatch : SubmitBatch {
+  static constexpr MessageType kChannel = MessageType::kRelayedSubmitBatch;
+  void encode(ByteWriter& writer) const { encode_value<SubmitBatch>(writer, *this); }
+};
+
 }  // namespace
+
+IngestPriority LeaderSubmitter::Submission::get_priority() const {
+  const auto* batch = std::get_if<SubmitBatch>(&message);
+  return batch != nullptr ? batch->priority.value.value_or(IngestPriority::kLive)
+                          : IngestPriority::kLive;
+}
 
 LeaderSubmitter::LeaderSubmitter(const ServerContext& context, ClusterFollower& follower)
     : context_(context), follower_(follower), next_id_(context.loop.generate_random() >> 1) {
@@ -39,6 +51,9 @@ void LeaderSubmitter::submit_batch(SubmitBatch batch, std::string records, Monot
         [status, callback = std::move(callback)]() mutable { callback(status.get_error()); });
   }
   if (version < kFourthClusterVersion) batch.validation = {};
+  if (version < kFourthClusterVersion || batch.priority.value == IngestPriority::kLive)
+    batch.priority = {};
+  if (batch.priority.value && !batch.validation.value) batch.validation.value.emplace();
   add_submission({std::move(batch), std::move(records), deadline, std::move(callback)});
 }
 
@@ -76,7 +91,7 @@ void LeaderSubmitter::add_submission(Submission submission) {
 }
 
 void LeaderSubmitter::queue_submission(std::uint64_t id) {
-  queue_times_.emplace(id, context_.loop.get_time());
+  queue_times_.try_emplace({submissions_.at(id).get_priority(), id}, context_.loop.get_time());
   send_submissions();
 }
 
@@ -85,11 +100,12 @@ void LeaderSubmitter::send_submissions() {
   if (!next_hop) return;
   if (leader_generation_ != follower_.get_leader_generation()) {
     leader_generation_ = follower_.get_leader_generation();
-    for (const auto& [id, submission] : submissions_) queue_times_[id] = context_.loop.get_time();
+    for (const auto& [id, submission] : submissions_)
+      queue_times_[{submission.get_priority(), id}] = context_.loop.get_time();
   }
-  while (!queue_times_.empty() &&
-         context_.messenger.get_network().get_queued_bytes(*next_hop) < kMaxQueuedBytes) {
-    const auto [id, queue_time] = *queue_times_.begin();
+  while (!queue_times_.empty() && has_buffer_space(*next_hop, queue_times_.begin()->first.first)) {
+    const auto [key, queue_time] = *queue_times_.begin();
+    const std::uint64_t id = key.second;
     queue_times_.erase(queue_times_.begin());
     Submission& submission = submissions_.at(id);
     // Sending those with little time left would use the whole link for requests that time out.
@@ -106,6 +122,13 @@ void LeaderSubmitter::send_submissions() {
     is_awaiting_buffer_space_ = false;
     send_submissions();
   });
+}
+
+bool LeaderSubmitter::has_buffer_space(ServerId next_hop, IngestPriority priority) {
+  const std::size_t queued_bytes = context_.messenger.get_network().get_queued_bytes(next_hop);
+  last_backfill_bytes_ = std::min(last_backfill_bytes_, queued_bytes);
+  return queued_bytes - (priority == IngestPriority::kLive ? last_backfill_bytes_ : 0) <
+         kMaxQueuedBytes;
 }
 
 void LeaderSubmitter::shed_submission(std::uint64_t id, Duration wait_time) {
@@ -131,13 +154,15 @@ void LeaderSubmitter::send_submission(std::uint64_t id, Submission& submission) 
     batch->timeout = compute_reply_deadline(now, remaining_time) - now - transfer_time;
     batch->records = submission.records;
   }
-  std::visit(
-      [&](auto& message) {
-        message.request_id = id;
-        follower_.send_to_leader(message);
-      },
-      submission.message);
-  send_mark(submission);
+  std::visit([&](auto& message) { message.request_id = id; }, submission.message);
+  if (submission.get_priority() == IngestPriority::kBackfill && !follower_.get_relay()) {
+    context_.messenger.send_message(*follower_.get_leader(),
+                                    BackfillBatch{std::get<SubmitBatch>(submission.message)});
+    last_backfill_bytes_ = submission.records.size();
+  } else {
+    std::visit([&](const auto& message) { follower_.send_to_leader(message); }, submission.message);
+    send_mark(submission);
+  }
   sent_bytes_ += submission.records.size();
   submission.send_end_offset = sent_bytes_;
   if (submission.send_count > 0) ++resend_count_;
@@ -208,7 +233,7 @@ void LeaderSubmitter::finish_submission(std::uint64_t id, Result<Acceptance> res
   auto node = submissions_.extract(id);
   GRAPH_CHECK(!node.empty(), "submission {} is finished twice", id);
   Submission& submission = node.mapped();
-  queue_times_.erase(id);
+  queue_times_.erase({submission.get_priority(), id});
   pending_bytes_ -= submission.records.size() + kSubmissionOverheadBytes;
   reservation_.set_held_bytes(pending_bytes_);
   if (std::holds_alternative<SubmitCommand>(submission.message)) --command_count_;

@@ -48,6 +48,8 @@ class LeaderSubmitter {
 
  private:
   struct Submission {
+    IngestPriority get_priority() const;
+
     std::variant<SubmitBatch, SubmitCommand> message;
     std::string records;
     MonotonicTime deadline;
@@ -62,6 +64,7 @@ class LeaderSubmitter {
   void add_submission(Submission submission);
   void queue_submission(std::uint64_t id);
   void send_submissions();
+  bool has_buffer_space(ServerId next_hop, IngestPriority priority);
   void shed_submission(std::uint64_t id, Duration wait_time);
   void send_submission(std::uint64_t id, Submission& submission);
   void send_mark(const Submission& submission);
@@ -74,8 +77,10 @@ class LeaderSubmitter {
   const ServerContext& context_;
   ClusterFollower& follower_;
   std::uint64_t next_id_;
-  std::map<std::uint64_t, Submission> submissions_;     // By id, which is arrival order.
-  std::map<std::uint64_t, MonotonicTime> queue_times_;  // Of those that wait to be sent, by id.
+  std::map<std::uint64_t, Submission> submissions_;  // By id, which is arrival order.
+  // Of those that wait to be sent, by priority and id.
+  std::map<std::pair<IngestPriority, std::uint64_t>, MonotonicTime> queue_times_;
+  std::size_t last_backfill_bytes_ = 0;  // Of the last such batch, while it may still be queued.
   std::uint64_t leader_generation_ = 0;
   bool is_awaiting_buffer_space_ = false;
   std::size_t pending_bytes_ = 0;

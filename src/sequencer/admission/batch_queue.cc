@@ -22,6 +22,7 @@ constexpr std::uint64_t kMinReportedCostBytes = std::uint64_t{2} << 20;
 constexpr std::uint64_t kReserveDivisor = 4;
 // The received message, the held batch and the log entry.
 constexpr std::uint64_t kCopiesPerBatch = 3;
+constexpr std::string_view kYieldReason = "backfill gets only the capacity that live streams leave";
 
 std::string format_reason(const std::string& reason) { return reason.empty() ? "" : ": " + reason; }
 
@@ -52,7 +53,9 @@ void BatchQueue::add_batch(const GatewayRoute& route, SubmitBatch batch, Monoton
   const std::uint64_t position = get_position(batch.stream);
   const bool may_use_reserve = last_upsert_position <= position;
   Status status = validate_batch(batch, summary);
-  if (status) status = check_held_bytes(batch.previous_position > position, may_use_reserve, now);
+  const IngestPriority priority = batch.priority.value.value_or(IngestPriority::kLive);
+  if (status)
+    status = check_held_bytes(batch.previous_position > position, priority, may_use_reserve, now);
   if (status) status = check_broadcast_size(batch.records, *state_.catalog, settings_);
   // A source limits its own batches, since it cannot divide a message.
   if (status && batch.kind == StreamKind::kSequence) {
@@ -84,6 +87,7 @@ void BatchQueue::add_batch(const GatewayRoute& route, SubmitBatch batch, Monoton
   streams_[batch.stream].batches[key].batch.cost =
       cost_estimator_.estimate_cost(batch.records, state_.catalog);
   streams_[batch.stream].batches[key].batch.arrival_time = now;
+  streams_[batch.stream].batches[key].batch.priority = priority;
 }
 
 std::uint64_t BatchQueue::get_max_held_bytes() const {
@@ -107,10 +111,13 @@ Status BatchQueue::check_batch_memory(std::uint64_t byte_count, MonotonicTime no
   return error;
 }
 
-Status BatchQueue::check_held_bytes(bool is_early, bool may_use_reserve, MonotonicTime now) {
+Status BatchQueue::check_held_bytes(bool is_early, IngestPriority priority, bool may_use_reserve,
+                                    MonotonicTime now) {
   // Early batches leave half of the memory to the predecessors for which they wait.
   const std::uint64_t max_bytes = get_max_held_bytes();
-  if (held_bytes_ < max_bytes / (is_early ? 2 : 1)) return {};
+  const std::uint64_t early_divisor =
+      priority == IngestPriority::kBackfill && has_live_traffic_ ? 4 : 2;
+  if (held_bytes_ < max_bytes / (is_early ? early_divisor : 1)) return {};
   if (may_use_reserve && !is_early && reserve_bytes_ < max_bytes / kReserveDivisor) return {};
   last_throttle_time_ = now;
   last_refusal_reason_ = throttle_reason_;
@@ -155,15 +162,20 @@ void BatchQueue::check_batches() {
   }
 }
 
+void BatchQueue::queue_stream(StreamMap::iterator stream) {
+  stream->second.is_queued = true;
+  admissible_streams_[static_cast<std::size_t>(stream->second.priority)].push_back(stream->first);
+}
+
 void BatchQueue::check_stream(StreamMap::iterator stream) {
   auto& [name, entry] = *stream;
-  const bool is_admissible = answer_replayed_batches(stream).has_value();
+  const std::optional<BatchKey> next_key = answer_replayed_batches(stream);
   if (entry.is_queued) return;
   // Its next batch may have changed.
   blocked_streams_.erase(entry.block_number);
-  if (is_admissible) {
-    entry.is_queued = true;
-    admissible_streams_.push_back(name);
+  if (next_key) {
+    entry.priority = entry.batches.at(*next_key).batch.priority;
+    queue_stream(stream);
   } else if (entry.batches.empty() &&
              entry.admitted_position <= state_.get_stream(name).get_position()) {
     streams_.erase(stream);
@@ -295,12 +307,14 @@ Status BatchQueue::check_event_schema(AdmittedBatch& batch, std::uint64_t skippe
   return {};
 }
 
-std::optional<AdmittedBatch> BatchQueue::admit_batch(const BatchRoom& room) {
-  while (!admissible_streams_.empty()) {
-    const auto stream = streams_.find(admissible_streams_.front());
+std::optional<AdmittedBatch> BatchQueue::admit_batch(const BatchRoom& room,
+                                                     IngestPriority priority) {
+  std::deque<std::string>& queue = admissible_streams_[static_cast<std::size_t>(priority)];
+  while (!queue.empty()) {
+    const auto stream = streams_.find(queue.front());
     GRAPH_CHECK(stream != streams_.end() && stream->second.is_queued,
-                "stream '{}' is admissible but not marked as queued", admissible_streams_.front());
-    admissible_streams_.pop_front();
+                "stream '{}' is admissible but not marked as queued", queue.front());
+    queue.pop_front();
     Stream& entry = stream->second;
     entry.is_queued = false;
     std::optional<AdmittedBatch> batch;
@@ -329,8 +343,7 @@ void BatchQueue::unblock_streams(const BatchRoom& room) {
     const auto& [stream, batch] = numbered.second;
     GRAPH_CHECK(!stream->second.is_queued, "stream '{}' is blocked and queued", stream->first);
     if (!room.has_room_for(batch.cost, batch.adds_data)) return false;
-    stream->second.is_queued = true;
-    admissible_streams_.push_back(stream->first);
+    queue_stream(stream);
     return true;
   });
 }
@@ -402,9 +415,11 @@ void BatchQueue::expire_batches(std::string_view limit_reason,
       error = precondition.get_error();
     } else if (stream->second.is_queued || is_blocked) {
       last_throttle_time_ = now;
+      const bool is_yielding = stream->second.priority == IngestPriority::kBackfill &&
+                               has_live_traffic_ && throttle_reason_.empty();
       last_refusal_reason_ =
           is_blocked ? describe_block(blocked_streams_.at(stream->second.block_number).next_batch)
-                     : std::string(limit_reason);
+                     : std::string(is_yielding ? kYieldReason : limit_reason);
       error = make_error(ErrorCode::kThrottled, "ingestion is throttled: {}", last_refusal_reason_);
       const BatchCost& cost = stream->second.batches.at(key).batch.cost;
       if (const std::uint64_t byte_count = std::max(cost.memory_bytes, cost.disk_bytes);

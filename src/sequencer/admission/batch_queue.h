@@ -11,6 +11,7 @@
 
 #include <absl/functional/function_ref.h>
 
+#include <array>
 #include <deque>
 #include <map>
 #include <optional>
@@ -56,6 +57,7 @@ struct AdmittedBatch {
   // Its catalog_version is the newest under which the batch is known to be valid.
   BatchValidation validation;
   MonotonicTime arrival_time;
+  IngestPriority priority = IngestPriority::kLive;
 };
 
 struct BlockedBatch {
@@ -78,9 +80,11 @@ class BatchQueue {
   // Answers replays and conflicts. This call and the next require that `state` includes every
   // entry of earlier terms.
   void check_batches();
-  // Returns the next batch with new events, taking the streams in turn. It must enter the log.
-  // It must fit in `room`, or its stream is blocked.
-  std::optional<AdmittedBatch> admit_batch(const BatchRoom& room);
+  // Returns the next batch with new events, taking the streams of `priority` in turn. It must enter
+  // the log. It must fit in `room`, or its stream is blocked. A stream has the priority of its next
+  // batch at the time when it is queued, so the result may have the other one.
+  std::optional<AdmittedBatch> admit_batch(const BatchRoom& room,
+                                           IngestPriority priority = IngestPriority::kLive);
   // Queues the blocked streams whose next batch fits in `room`, oldest first.
   void unblock_streams(const BatchRoom& room);
   // Returns false if `stream` is at or past `position`; otherwise the jump must enter the log.
@@ -94,6 +98,8 @@ class BatchQueue {
                       MonotonicTime now);
   // Call for each schema change before its commit. `catalog` has the epoch of the change.
   void set_pending_catalog(Catalog catalog) { pending_catalog_ = std::move(catalog); }
+  // While set, early batches of backfill leave most of the memory to live ones.
+  void set_has_live_traffic(bool has_live_traffic) { has_live_traffic_ = has_live_traffic; }
   // Why batches wait now, for the refusals of a full queue. May be empty.
   void set_throttle_reason(std::string reason) { throttle_reason_ = std::move(reason); }
 
@@ -106,7 +112,9 @@ class BatchQueue {
 
   std::vector<AddressedReply> take_replies() { return std::exchange(replies_, {}); }
   std::vector<RequestOrigin> list_held_requests() const;
-  bool has_admissible_batch() const { return !admissible_streams_.empty(); }
+  bool has_admissible_batch(IngestPriority priority = IngestPriority::kLive) const {
+    return !admissible_streams_[static_cast<std::size_t>(priority)].empty();
+  }
   bool has_blocked_stream() const { return !blocked_streams_.empty(); }
   // Requires has_blocked_stream().
   const BlockedBatch& get_oldest_blocked_batch() const {
@@ -129,8 +137,9 @@ class BatchQueue {
     std::uint64_t admitted_position = 0;    // Ahead of `state` while batches are uncommitted.
     std::uint64_t reserved_hash_count = 0;  // What those batches add to the minimum window.
     bool has_admitted_event = false;
-    bool is_queued = false;          // In admissible_streams_.
-    bool is_new = false;             // Counted in new_stream_count_.
+    bool is_queued = false;                           // In admissible_streams_.
+    IngestPriority priority = IngestPriority::kLive;  // Of its next batch, if queued or blocked.
+    bool is_new = false;                              // Counted in new_stream_count_.
     std::uint64_t block_number = 0;  // Its key in blocked_streams_, until a batch is admitted.
   };
   using StreamMap = std::map<std::string, Stream>;
@@ -141,7 +150,9 @@ class BatchQueue {
 
   std::uint64_t get_max_held_bytes() const;
   Status check_batch_memory(std::uint64_t byte_count, MonotonicTime now);
-  Status check_held_bytes(bool is_early, bool may_use_reserve, MonotonicTime now);
+  Status check_held_bytes(bool is_early, IngestPriority priority, bool may_use_reserve,
+                          MonotonicTime now);
+  void queue_stream(StreamMap::iterator stream);
   // Answers the stream's leading batches that have no new events. Returns the next batch that can
   // be admitted.
   std::optional<BatchKey> answer_replayed_batches(StreamMap::iterator stream);
@@ -165,7 +176,7 @@ class BatchQueue {
   BatchCostEstimator cost_estimator_;
   StreamMap streams_;
   std::set<std::string> unchecked_streams_;
-  std::deque<std::string> admissible_streams_;
+  std::array<std::deque<std::string>, 2> admissible_streams_;  // By IngestPriority.
   std::map<std::uint64_t, BlockedStream> blocked_streams_;
   std::uint64_t last_block_number_ = 0;
   std::set<std::tuple<MonotonicTime, std::string, BatchKey>> deadlines_;
@@ -176,6 +187,7 @@ class BatchQueue {
   std::optional<MonotonicTime> last_throttle_time_;
   std::string last_refusal_reason_;  // At last_throttle_time_.
   std::string throttle_reason_;
+  bool has_live_traffic_ = false;
   std::vector<AddressedReply> replies_;
 };
 

@@ -22,7 +22,7 @@ class GatewayFeed {
   void set_health(ClusterHealth health);
   // Sends an update to each gateway for which there is a change. If `is_save_pending`, a new epoch
   // or close briefly waits for the next change of the saved epoch, because no query reads it
-  // before.
+  // before. A new catalog does not wait.
   void send_updates(Epoch closed_epoch, const LeaderHint& hint, bool is_save_pending);
   // A request at `gateway` waits for the epochs that are committed now.
   void expedite_update(ServerId gateway);

@@ -4,19 +4,13 @@
 
 #include <algorithm>
 
-#include "format/position_slice.h"
-#include "model/record.h"
 #include "sequencer/admission/resource_limits.h"
 #include "sequencer/clock/relative_deadlines.h"
-#include "sequencer/feed/position_slicer.h"
 
 namespace epochgraph {
 namespace {
 
 constexpr std::size_t kLargeBatchBytes = std::size_t{8} << 20;
-// A node's record may go to every partition, so a server receives it once for each of its replicas.
-constexpr std::uint64_t kBroadcastWeight = 16;
-constexpr std::uint64_t kBatchHeaderBytes = 16;
 constexpr Duration kLimitInterval = 20ms;
 constexpr Duration kThrottledLimitInterval = 1ms;
 constexpr Duration kThrottleReportTime = 1s;
@@ -50,6 +44,7 @@ Leader::Leader(const LeaderDependencies& dependencies)
 }
 
 void Leader::handle_batch(const GatewayRoute& route, SubmitBatch batch) {
+  record_arrival(batch);
   const RequestOrigin origin{route, batch.request_id};
   if (batch.validation.value && !batch.validation.value->requests.empty()) {
     const Status status = requests_.add_batch(origin, std::move(batch), context.loop.get_time());
@@ -166,6 +161,8 @@ std::optional<MonotonicTime> Leader::run_pending_work() {
       identities_.append_updates(history.get_state(), raft.get_replicator(), context.loop,
                                  tail_.open.metadata);
       update_limits(now);
+      if (divided_batch_ && is_command_awaiting_backfill())
+        add_backfill_part(BackfillLimiter::kUnlimitedBytes, now);
       commands_.execute_commands([this](AddressedReply reply) { send_reply(std::move(reply)); });
       admit_batches(now);
       if (get_log_version() >= kFourthClusterVersion && !tail_.is_epoch_full() &&
@@ -204,6 +201,7 @@ std::optional<MonotonicTime> Leader::run_pending_work() {
 
 void Leader::record_closed_epochs(MonotonicTime now) {
   pacer_.record_close(progress.get_closed_epoch(), now);
+  backfill_limiter_.record_close(progress.get_closed_epoch(), pacer_.get_interval(), now);
   recorded_closed_index_ = std::max(recorded_closed_index_, history.get_first_index());
   for (; recorded_closed_index_ < history.get_last_index(); ++recorded_closed_index_) {
     const EpochRecord& record = history.get_record(recorded_closed_index_ + 1);
@@ -245,8 +243,8 @@ bool Leader::load_last_entry() {
 }
 
 std::uint64_t Leader::get_end_offset() const {
-  return history.get_end_offset() +
-         raft.get_log().get_bytes_after(history.get_last_index()) + tail_.open.byte_count;
+  return history.get_end_offset() + raft.get_log().get_bytes_after(history.get_last_index()) +
+         tail_.open.byte_count;
 }
 
 std::uint64_t Leader::get_growth_bytes() const {
@@ -270,56 +268,12 @@ void Leader::update_limits(MonotonicTime now) {
                                      get_end_offset(), now);
   apply_leader_memory_limit(history.get_catalog().topology, progress, context.server_id, limits_);
   planner_.set_spare_memory(find_min_spare_memory(history.get_catalog().topology, progress, now));
-  batches_.unblock_streams(limits_.compute_room(get_end_offset()));
+  batches_.unblock_streams(compute_room());
   if (batches_.has_blocked_stream()) {
     const auto& [cost, adds_data] = batches_.get_oldest_blocked_batch();
     last_throttle_.emplace(limits_.find_tightest(cost, adds_data), now);
   }
   batches_.set_throttle_reason(get_throttle_reason());
-}
-
-void Leader::admit_batches(MonotonicTime now) {
-  batches_.check_batches();
-  if (tail_.is_loading()) return;
-  while ((requests_.has_held_batch() || batches_.has_admissible_batch()) &&
-         !tail_.is_epoch_full()) {
-    if (get_end_offset() >= limits_.any_batch.end_offset) {
-      last_throttle_.emplace(limits_.any_batch, now);
-      return;
-    }
-    // The member's next iteration, within 10 ms, tries again.
-    if (catch_up_pacer_.compute_admission_time(get_end_offset(), now) > now) return;
-    const BatchRoom room = limits_.compute_room(get_end_offset());
-    std::optional<AdmittedBatch> batch = requests_.admit_batch(room, get_growth_bytes() == 0);
-    const bool has_request_outcomes = batch.has_value();
-    if (!batch) batch = batches_.admit_batch(room);
-    if (!batch) return;
-    throttle_.charge_batch(get_end_offset() - tail_.open.byte_count, batch->cost, limits_);
-    ++counters.admitted_batch_count;
-    counters.hold_latency.record_duration(now - batch->arrival_time);
-    if (tail_.open.batches.empty()) tail_.open.first_admission_time = now;
-    tail_.open.byte_count += kBatchHeaderBytes + batch->stream.size() + batch->records.size();
-    tail_.open.position_byte_count += count_position_bytes(batch->stream, batch->metadata);
-    tail_.open.broadcast_byte_count += kBroadcastWeight * count_node_record_bytes(batch->records);
-    tail_.add_metadata(std::move(batch->metadata));
-    tail_.open.requests.push_back(
-        {batch->origin, batch->stream, batch->skipped_count, batch->replay_sums,
-         tail_.open.suppressions.add_batch(batch->records), has_request_outcomes});
-    if (!has_request_outcomes || !batch->records.empty())
-      tail_.open.batches.push_back(std::move(*batch));
-  }
-}
-
-void Leader::expire_requests(MonotonicTime now) {
-  if (!is_ready() || !requests_.has_held_batch()) return;
-  const auto [cost, adds_data] = requests_.get_oldest_batch();
-  const bool is_blocked = !limits_.compute_room(get_end_offset()).has_room_for(cost, adds_data);
-  if (is_blocked) last_throttle_.emplace(limits_.find_tightest(cost, adds_data), now);
-  for (const RequestOrigin& origin : requests_.expire_batches(now)) {
-    send_reply(make_refusal(origin, make_error(ErrorCode::kThrottled, "ingestion is throttled: {}",
-                                               is_blocked ? describe_limit(limits_, cost, adds_data)
-                                                          : describe_limit(limits_.any_batch))));
-  }
 }
 
 void Leader::admit_pages(EpochEntry& entry) {
@@ -333,7 +287,9 @@ void Leader::admit_pages(EpochEntry& entry) {
   planner_.extend_entry(entry, [this] { return get_growth_bytes() > 0; }, admit_records);
 }
 
-bool Leader::has_open_content() const { return !tail_.open.requests.empty(); }
+bool Leader::has_open_content() const {
+  return !tail_.open.requests.empty() || !tail_.open.batches.empty();
+}
 
 bool Leader::has_rejoin_content() const {
   return has_identity_update(tail_.open.metadata) ||
@@ -410,6 +366,8 @@ bool Leader::seal_epoch(MonotonicTime now) {
   entry.encode(writer, get_log_version());
 
   pacer_.record_seal(tail_.last_epoch, has_open_content(), now);
+  if (has_open_content())
+    backfill_limiter_.record_seal(tail_.last_epoch, has_waiting_backfill(), now);
   const raft::LogIndex index =
       raft.append_entry(raft::SharedBytes(std::move(payload)), std::move(tail_.open.voters));
   GRAPH_CHECK(tail_.sealed.empty() || tail_.sealed.back().index < index,
@@ -453,6 +411,7 @@ void Leader::redirect_requests(const LeaderHint& hint) {
     for (const WaitingRequest& request : epoch.requests) origins.push_back(request.origin);
   }
   for (const WaitingRequest& request : tail_.open.requests) origins.push_back(request.origin);
+  if (divided_batch_) origins.push_back(divided_batch_->get_batch().origin);
   for (const auto& command : commands_.get_waiting_commands()) origins.push_back(command.origin);
   for (const RequestOrigin& origin : batches_.list_held_requests()) origins.push_back(origin);
   for (const RequestOrigin& origin : requests_.list_held_requests()) origins.push_back(origin);

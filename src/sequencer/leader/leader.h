@@ -6,9 +6,11 @@
 
 #include <optional>
 
+#include "sequencer/admission/backfill_limiter.h"
 #include "sequencer/admission/batch_queue.h"
 #include "sequencer/admission/catch_up_pacer.h"
 #include "sequencer/admission/command_reply_cache.h"
+#include "sequencer/admission/divided_batch.h"
 #include "sequencer/admission/throttle.h"
 #include "sequencer/feed/digest_comparer.h"
 #include "sequencer/leader/catalog_planner.h"
@@ -55,6 +57,9 @@ class Leader : private LeaderDependencies {
   Duration get_epoch_interval() const { return pacer_.get_interval(); }
 
  private:
+  static constexpr std::uint64_t kBatchHeaderBytes = 16;
+
+  // leader.cc
   LeaderHint get_hint() const { return {term_, context.server_id}; }
   // True once the history includes every entry of earlier terms and one of this term, and has
   // cluster version 3 or later.
@@ -70,8 +75,6 @@ class Leader : private LeaderDependencies {
   Status check_growth();
   void update_follower_windows(MonotonicTime now);
   void update_limits(MonotonicTime now);
-  void admit_batches(MonotonicTime now);
-  void expire_requests(MonotonicTime now);
   // Adds the next page of a promotion to `entry` if there is room, and charges it like a batch.
   void admit_pages(EpochEntry& entry);
   bool has_open_content() const;
@@ -86,6 +89,23 @@ class Leader : private LeaderDependencies {
   void record_closed_epochs(MonotonicTime now);
   void send_reply(AddressedReply reply);
 
+  // leader_admission.cc
+  void record_arrival(const SubmitBatch& batch);
+  BatchRoom compute_room() const;
+  // Records the throttle's reason if that is why it returns false.
+  bool may_admit_batch(MonotonicTime now);
+  void admit_batches(MonotonicTime now);
+  void expire_requests(MonotonicTime now);
+  bool has_waiting_backfill() const;
+  void admit_backfill(std::uint64_t byte_count, MonotonicTime now);
+  // Adds about `byte_count` bytes of divided_batch_ to the open epoch, and returns their number.
+  std::uint64_t add_backfill_part(std::uint64_t byte_count, MonotonicTime now);
+  // True if a waiting command must not come between the parts of a batch.
+  bool is_command_awaiting_backfill() const;
+  // Also answers the batch's sender when the open epoch commits.
+  void add_request(AdmittedBatch batch, MonotonicTime now, bool has_request_outcomes = false);
+  void add_batch(AdmittedBatch batch, MonotonicTime now);
+
   const raft::Term term_;
   const raft::LogIndex first_index_;
   raft::LogIndex ready_index_ = first_index_;
@@ -94,6 +114,8 @@ class Leader : private LeaderDependencies {
   Throttle throttle_;
   EpochPacer pacer_;
   CatchUpPacer catch_up_pacer_;
+  BackfillLimiter backfill_limiter_;
+  std::optional<DividedBatch> divided_batch_;  // Unfinished.
   CatalogMemoryChecker memory_checker_;
   CommandExecutor commands_;
   RequestQueue requests_{*this, tail_, batches_, memory_checker_};

@@ -221,7 +221,8 @@ Status load_records(RestoreCall& call) {
       {.stream = batch->stream,
        .previous_position = batch->first_seq - 1,
        .last_position = seq - 1,
-       .condition = make_restore_condition(call.timeline)},
+       .condition = make_restore_condition(call.timeline),
+       .priority = {IngestPriority::kBackfill}},
       std::string(batch->records),
       compute_reply_deadline(call.gateway.get_loop().get_time(), call.timeout),
       [reply = make_epoch_callback(std::move(call.responder))](

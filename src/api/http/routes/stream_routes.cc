@@ -23,7 +23,7 @@ std::string format_skipped_events(const StreamProgress& progress) {
 
 Result<IngestRequest> parse_ingest_request(RouteCall& call) {
   const Result<UrlParameters> parameters =
-      UrlParameters::parse_request(call.request, {"wait", "timeout_ms"});
+      UrlParameters::parse_request(call.request, {"wait", "timeout_ms", "priority"});
   RETURN_IF_ERROR(parameters);
   const Result<Duration> timeout = parameters->get_timeout(kDefaultWriteTimeout);
   RETURN_IF_ERROR(timeout);
@@ -32,12 +32,18 @@ Result<IngestRequest> parse_ingest_request(RouteCall& call) {
     return make_error(ErrorCode::kInvalidRequest,
                       R"(wait must be "accepted" or "acknowledged", not {:?})", wait);
   }
+  const std::string_view priority = parameters->get_text("priority", "live");
+  if (priority != "live" && priority != "backfill") {
+    return make_error(ErrorCode::kInvalidRequest,
+                      R"(priority must be "live" or "backfill", not {:?})", priority);
+  }
   return IngestRequest{
       .stream = std::move(call.path_parameters[0]),
       .body = std::move(call.request.body),
       .wait = wait == "accepted" ? IngestWait::kAccepted : IngestWait::kAcknowledged,
       .timeout = *timeout,
-      .start_time = call.request.start_time};
+      .start_time = call.request.start_time,
+      .priority = priority == "live" ? IngestPriority::kLive : IngestPriority::kBackfill};
 }
 
 void handle_post_events(Gateway& gateway, RouteCall& call, HttpResponder responder) {
