@@ -119,6 +119,7 @@ figures are those of the commits that they describe; [docs/](../docs) has the cu
 - [Sharing a topic's partitions among gateways](design/kafka-shared-partitions.md)
 - [Mappings: reading an absent field is an error](design/mapping-absent-fields.md)
 - [Mappings: binary keys and units of time](design/mapping-formats-and-units.md)
+- [Avro, Protobuf and the schema registry](design/avro-and-protobuf.md)
 - [Merge rules](design/merge-rules.md)
 - [Merging 25a88fa onto 0.2.1](design/merging-unreleased-work.md)
 - [Further spellings of Neo4j 5](design/neo4j-spellings.md)

@@ -75,7 +75,8 @@ void SourceConsumer::start_threads(ThreadGroup& threads, const Status& admission
   run_tick();
   if (!decryption || !admission || !cursors) return;
   threads.start_thread([&context = context_, source, cursors = *cursors, channel = channel_] {
-    run_topic_reader(context.create_client, source, cursors, *channel);
+    run_topic_reader(context.create_client, context.create_registry_client, source, cursors,
+                     *channel);
   });
   threads.start_thread([&context = context_, definition = source.definition, channel = channel_] {
     run_end_offset_monitor(context.create_client, definition, *channel);

@@ -28,6 +28,7 @@ struct SourceContext {
   MemoryBudget& memory;
   const SourceSettings& settings;
   SourceKeyring keyring;
+  RegistryClientFactory create_registry_client;
   std::size_t descriptors_per_consumer = kDescriptorsPerConsumer;
 
   const EpochTimeline& get_timeline() const { return gateway.get_timeline(); }

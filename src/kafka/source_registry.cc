@@ -19,6 +19,8 @@ constexpr Duration kConflictRetryDelay = 20ms;
 
 // A repeated PUT with "latest" must not skip the messages since the first one.
 bool has_same_start(const SourceDefinition& current, const SourceDefinition& requested) {
+  if (requested.start_time)
+    return current.topic == requested.topic && current.start_time == requested.start_time;
   return current.topic == requested.topic && current.start_mode == requested.start_mode &&
          (requested.start_mode != StartMode::kOffsets ||
           current.start_offsets == requested.start_offsets);
@@ -74,11 +76,13 @@ MetadataUpdate make_replay_barrier(const EpochTimeline& timeline, std::string_vi
 }
 
 Status validate_mapping(const SourceDefinition& definition, const CatalogPtr& catalog) {
-  if (definition.is_legacy && (definition.key_format != MessageFormat::kUndeclared ||
-                               definition.value_format != MessageFormat::kUndeclared)) {
-    return make_error(ErrorCode::kInvalidRequest,
-                      R"("key_format" and "value_format" need cluster version {})",
-                      kFourthClusterVersion);
+  if (definition.is_legacy &&
+      (definition.key_format != MessageFormat::kUndeclared ||
+       definition.value_format != MessageFormat::kUndeclared || !definition.registry_url.empty())) {
+    return make_error(
+        ErrorCode::kInvalidRequest,
+        R"("key_format", "value_format" and "schema_registry" need cluster version {})",
+        kFourthClusterVersion);
   }
   if (definition.mapping.empty()) return {};
   RETURN_IF_ERROR(MessageMapper::compile_mapping(definition.mapping, catalog,
@@ -100,15 +104,40 @@ Status validate_rules(const MessageRules& rules, const Catalog& catalog) {
       kFourthClusterVersion, catalog.cluster_version);
 }
 
+// `end_offsets` were fetched earlier, so a message that arrives meanwhile is not skipped.
+Result<PartitionOffsets> resolve_start_time(KafkaClient& client, TimestampMs time,
+                                            const PartitionOffsets& end_offsets) {
+  Result<PartitionOffsets> offsets = client.find_offsets_at(time, end_offsets.size());
+  RETURN_IF_ERROR(offsets);
+  const Result<PartitionOffsets> earliest_offsets =
+      client.fetch_offsets(LogBoundary::kEarliest, end_offsets.size());
+  RETURN_IF_ERROR(earliest_offsets);
+  for (std::size_t partition = 0; partition < end_offsets.size(); ++partition) {
+    std::int64_t& offset = (*offsets)[partition];
+    if (offset < 0 || offset > end_offsets[partition]) offset = end_offsets[partition];
+    if (offset > 0 && offset <= (*earliest_offsets)[partition]) {
+      return make_error(ErrorCode::kInvalidRequest,
+                        "partition {} retains no message before the start's \"timestamp\", so the "
+                        "broker may have "
+                        "deleted later ones; give a later time, offsets, or \"earliest\"",
+                        partition);
+    }
+  }
+  return offsets;
+}
+
 }  // namespace
 
-Status SourceRegistry::fetch_topic_state(const SourceDefinition& definition, bool needs_end_offsets,
+Status SourceRegistry::fetch_topic_state(SourceDefinition& definition, bool needs_end_offsets,
                                          Duration request_timeout, TopicLookup& lookup) const {
   RETURN_IF_ERROR(check_properties_are_unredacted(definition.properties));
+  if (!definition.registry_url.empty())
+    RETURN_IF_ERROR(context_.create_registry_client(definition.get_registry_access()));
   // An explicit start offset may lie above an open transaction, which "latest" must not skip.
-  const IsolationLevel isolation_level = definition.start_mode == StartMode::kOffsets
-                                             ? IsolationLevel::kReadUncommitted
-                                             : IsolationLevel::kReadCommitted;
+  const IsolationLevel isolation_level =
+      definition.start_mode == StartMode::kOffsets && !definition.start_time
+          ? IsolationLevel::kReadUncommitted
+          : IsolationLevel::kReadCommitted;
   const Result<std::unique_ptr<KafkaClient>> client =
       context_.create_client(definition, isolation_level, request_timeout);
   RETURN_IF_ERROR(client);
@@ -117,6 +146,12 @@ Status SourceRegistry::fetch_topic_state(const SourceDefinition& definition, boo
   const Result<TopicDescription> topic = (*client)->describe_topic();
   if (!topic) {
     if (topic.get_error().code != ErrorCode::kNotFound) return topic.get_error();
+    if (definition.start_time) {
+      return make_error(
+          ErrorCode::kInvalidRequest,
+          "topic {} does not exist, so it has no offsets at the start's \"timestamp\"",
+          quote_text(definition.topic));
+    }
     lookup.identity.cluster_id = (*client)->fetch_cluster_id();
     return {};
   }
@@ -125,6 +160,10 @@ Status SourceRegistry::fetch_topic_state(const SourceDefinition& definition, boo
   RETURN_IF_ERROR(offsets);
   lookup.end_offsets = *std::move(offsets);
   lookup.identity = topic->identity;
+  if (!definition.start_time) return {};
+  offsets = resolve_start_time(**client, *definition.start_time, *lookup.end_offsets);
+  RETURN_IF_ERROR(offsets);
+  definition.start_offsets = *std::move(offsets);
   return {};
 }
 

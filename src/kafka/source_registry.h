@@ -52,7 +52,7 @@ class SourceRegistry {
 
   // Blocks. Without `needs_end_offsets`, only checks that librdkafka accepts the properties. A
   // topic that does not exist has no end offsets.
-  Status fetch_topic_state(const SourceDefinition& definition, bool needs_end_offsets,
+  Status fetch_topic_state(SourceDefinition& definition, bool needs_end_offsets,
                            Duration request_timeout, TopicLookup& lookup) const;
   void look_up_topic(std::shared_ptr<Change> change, SourceDefinition definition,
                      const CatalogPtr& catalog);

@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <thread>
 
+#include "api/http/registry_client.h"
 #include "api/http/routes/source_routes.h"
 #include "config/data_directory.h"
 #include "io/loop_visit.h"
@@ -152,7 +153,8 @@ void NodeProcess::start_roles(const NodeConfig& node, const std::string& config_
       context.server_id, loop_, get_thread_runtime(), LibrdkafkaClient::create_client, *gateway_,
       memory_, settings_.sources,
       SourceKeyring{credentials_.get_cluster_secret(), credentials_.get_alternate_secret(),
-                    resolve_config_path(config_path, "source.secret")}});
+                    resolve_config_path(config_path, "source.secret")},
+      create_registry_client});
   get_or_throw(sources_->supervisor.start());
   add_source_routes(http_api_->get_router(), *sources_);
 }

@@ -18,6 +18,7 @@ class HttpClient::Connection final : private StreamHandler {
     auto stream = Stream::connect_to(loop_, *address, endpoint.tls.get(),
                                      parse_address(endpoint.address)->host);
     RETURN_IF_ERROR(stream);
+    max_response_bytes_ = endpoint.max_response_bytes;
     stream_ = *std::move(stream);
     stream_->set_handler(*this);
     return {};
@@ -35,7 +36,7 @@ class HttpClient::Connection final : private StreamHandler {
   Result<HttpResponse> exchange_messages(std::string_view head, std::string_view body,
                                          Duration timeout) {
     parser_.emplace(message_);
-    parser_->body_limit(UINT64_MAX);
+    parser_->body_limit(max_response_bytes_);
     unsent_body_ = body;
     produce_output(stream_->get_output().append(head));
     wait_for_response(timeout);
@@ -100,6 +101,7 @@ class HttpClient::Connection final : private StreamHandler {
   std::optional<HttpParser<false>> parser_;
   std::optional<std::string> failure_;
   std::size_t parsed_byte_count_ = 0;
+  std::uint64_t max_response_bytes_ = 0;
 };
 
 Result<HttpEndpoint> parse_endpoint(std::string_view url, const std::string& ca_path) {
@@ -135,7 +137,8 @@ Result<HttpResponse> HttpClient::send_request(std::string_view method, std::stri
   std::string head = fmt::format("{} {}{} HTTP/1.1\r\nHost: {}\r\nContent-Length: {}\r\n", method,
                                  endpoint_.path_prefix, target, endpoint_.address, body.size());
   if (!endpoint_.token.empty())
-    head += fmt::format("Authorization: Bearer {}\r\n", endpoint_.token);
+    head +=
+        fmt::format("Authorization: {} {}\r\n", endpoint_.authorization_scheme, endpoint_.token);
   head += "\r\n";
 
   Status status;

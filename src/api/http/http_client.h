@@ -15,7 +15,9 @@ struct HttpEndpoint {
   std::string address;      // host:port
   std::string path_prefix;  // Without a trailing slash.
   TlsContextPtr tls;        // Null for http://.
-  std::string token;        // Sent as a bearer token unless empty.
+  std::string token;        // Sent under `authorization_scheme` unless empty.
+  std::string authorization_scheme = "Bearer";
+  std::uint64_t max_response_bytes = UINT64_MAX;
 };
 
 // Parses [http[s]://]HOST[:PORT][/PREFIX]. For https, an empty `ca_path` uses the system's store.

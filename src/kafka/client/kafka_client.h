@@ -12,6 +12,7 @@
 
 #include "base/time.h"
 #include "kafka/client/fetch_sizer.h"
+#include "kafka/formats/source_message.h"
 #include "kafka/state/source_definition.h"
 
 namespace epochgraph {
@@ -33,6 +34,7 @@ struct KafkaMessage {
   TimestampMs timestamp = 0;
   std::optional<std::string_view> value;
   std::optional<std::string_view> key;
+  HeaderList headers;
   std::string_view error_text;
   Buffer buffer{nullptr, nullptr};  // Owns the bytes of the three views.
 };
@@ -86,6 +88,9 @@ class KafkaClient {
   virtual bool is_leaderless(std::size_t partition) const = 0;
   virtual Result<PartitionOffsets> fetch_offsets(LogBoundary boundary,
                                                  std::size_t partition_count) = 0;
+  // Of each partition's first message at or after `time`, or -1 if it has none.
+  virtual Result<PartitionOffsets> find_offsets_at(TimestampMs time,
+                                                   std::size_t partition_count) = 0;
   virtual Result<std::int64_t> fetch_offset(LogBoundary boundary, std::size_t partition) = 0;
   // Empty if the broker has no topic configuration. Fails with kForbidden without the permission.
   virtual Result<TopicSettings> fetch_topic_settings() = 0;

@@ -124,6 +124,25 @@ KafkaMessage::Kind classify_message(rd_kafka_resp_err_t error) {
   }
 }
 
+std::vector<MessageHeader> list_headers(void* message) {
+  rd_kafka_headers_t* native = nullptr;
+  const rd_kafka_resp_err_t error =
+      rd_kafka_message_headers(static_cast<rd_kafka_message_t*>(message), &native);
+  if (error == RD_KAFKA_RESP_ERR__NOENT) return {};
+  if (error != RD_KAFKA_RESP_ERR_NO_ERROR)
+    throw_error(ErrorCode::kInvalidEvent, "the headers are malformed");
+  std::vector<MessageHeader> headers;
+  const char* name = nullptr;
+  const void* value = nullptr;
+  std::size_t size = 0;
+  while (rd_kafka_header_get_all(native, headers.size(), &name, &value, &size) ==
+         RD_KAFKA_RESP_ERR_NO_ERROR) {
+    headers.push_back({name});
+    if (value != nullptr) headers.back().value.emplace(static_cast<const char*>(value), size);
+  }
+  return headers;
+}
+
 }  // namespace
 
 Result<std::unique_ptr<KafkaClient>> LibrdkafkaClient::create_client(
@@ -455,6 +474,27 @@ Result<PartitionOffsets> LibrdkafkaClient::fetch_offsets(LogBoundary boundary,
   return offsets;
 }
 
+Result<PartitionOffsets> LibrdkafkaClient::find_offsets_at(TimestampMs time,
+                                                           std::size_t partition_count) {
+  const PartitionList list(rd_kafka_topic_partition_list_new(static_cast<int>(partition_count)));
+  for (std::int32_t partition = 0; std::cmp_less(partition, partition_count); ++partition)
+    rd_kafka_topic_partition_list_add(list.get(), topic_name_.c_str(), partition)->offset = time;
+  const rd_kafka_resp_err_t error =
+      rd_kafka_offsets_for_times(handle_.get(), list.get(), timeout_ms_);
+  if (error != RD_KAFKA_RESP_ERR_NO_ERROR) return make_request_error("the offsets", error);
+  PartitionOffsets offsets(partition_count);
+  for (const auto& entry : std::span(list->elems, static_cast<std::size_t>(list->cnt))) {
+    // An entry without a reply is unchanged.
+    if (entry.err != RD_KAFKA_RESP_ERR_NO_ERROR || entry.offset == time) {
+      return make_request_error(
+          fmt::format("the offsets of partition {}", entry.partition),
+          entry.err != RD_KAFKA_RESP_ERR_NO_ERROR ? entry.err : RD_KAFKA_RESP_ERR__TIMED_OUT);
+    }
+    offsets.at(static_cast<std::size_t>(entry.partition)) = entry.offset;
+  }
+  return offsets;
+}
+
 Result<std::int64_t> LibrdkafkaClient::fetch_offset(LogBoundary boundary, std::size_t partition) {
   std::int64_t earliest_offset = 0;
   std::int64_t end_offset = 0;
@@ -515,6 +555,7 @@ std::optional<KafkaMessage> LibrdkafkaClient::poll_message(std::size_t partition
     message.error_text = rd_kafka_message_errstr(native);
     return message;
   }
+  message.headers = {list_headers, native};
   message.leader_epoch = rd_kafka_message_leader_epoch(native);
   message.timestamp = rd_kafka_message_timestamp(native, nullptr);
   if (native->payload != nullptr)

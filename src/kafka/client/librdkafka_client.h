@@ -38,6 +38,7 @@ class LibrdkafkaClient final : public KafkaClient {
   }
   Result<PartitionOffsets> fetch_offsets(LogBoundary boundary,
                                          std::size_t partition_count) override;
+  Result<PartitionOffsets> find_offsets_at(TimestampMs time, std::size_t partition_count) override;
   Result<std::int64_t> fetch_offset(LogBoundary boundary, std::size_t partition) override;
   Result<TopicSettings> fetch_topic_settings() override;
   void refresh_leaders() override;

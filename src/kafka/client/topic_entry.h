@@ -2,7 +2,7 @@
 #pragma once
 
 #include "kafka/client/kafka_client.h"
-#include "kafka/mapping/source_message.h"
+#include "kafka/formats/source_message.h"
 #include "kafka/state/halt_cause.h"
 #include "kafka/state/source_records.h"
 
@@ -18,6 +18,7 @@ struct TopicEntry {
   TimestampMs timestamp = 0;
   std::optional<std::string_view> value;  // Absent in a tombstone. Points into `buffer`.
   std::optional<std::string_view> key;    // Points into `buffer`.
+  HeaderList headers;
   PartitionAnchor anchor;
   // At the first end of a partition that had no anchor: the last message before its start offset.
   std::optional<PartitionAnchor> preceding_anchor;
@@ -25,7 +26,7 @@ struct TopicEntry {
   KafkaMessage::Buffer buffer{nullptr, nullptr};
 
   std::int64_t get_offset() const { return next_offset - (kind == Kind::kMessage ? 1 : 0); }
-  SourceMessage get_source_message() const { return {key, value, timestamp}; }
+  SourceMessage get_source_message() const { return {key, value, timestamp, headers}; }
 };
 
 }  // namespace epochgraph

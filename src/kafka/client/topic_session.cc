@@ -33,6 +33,7 @@ TopicEntry convert_message(std::size_t partition, KafkaMessage& message) {
           .timestamp = message.timestamp,
           .value = message.value,
           .key = message.key,
+          .headers = message.headers,
           .anchor = {message.offset, message.leader_epoch,
                      compute_fingerprint(message.timestamp, message.value.value_or(""))},
           .buffer = std::move(message.buffer)};

@@ -27,7 +27,7 @@ std::string format_enclosing_query(std::string_view text) {
   check_brackets(text);
   return fmt::format(
       "UNWIND $keys AS key UNWIND $values AS value "
-      "UNWIND [datetime($time)] AS timestamp RETURN (\n{}\n) AS result",
+      "UNWIND [datetime($time)] AS timestamp UNWIND $headers AS headers RETURN (\n{}\n) AS result",
       text);
 }
 
@@ -65,7 +65,8 @@ bool reads_clock(const Expression& call) {
 void check_determinism(const Expression& expression) {
   if (expression.subquery) throw_error(kInvalid, "a mapping cannot read the graph");
   if (expression.kind == ExpressionKind::kParameter)
-    throw_error(kInvalid, "a mapping has no parameters; use key, value and timestamp without $");
+    throw_error(kInvalid,
+                "a mapping has no parameters; use key, value, timestamp and headers without $");
   if (const FunctionDefinition* function = expression.function) {
     if (function->is_volatile)
       throw_error(kInvalid, "a mapping cannot call the random function {}()", function->name);

@@ -6,6 +6,7 @@
 #include "cypher/binder/query_binder.h"
 #include "cypher/functions/conversion.h"
 #include "cypher/functions/function_tables.h"
+#include "kafka/formats/logical_types.h"
 
 namespace epochgraph {
 namespace {
@@ -74,7 +75,13 @@ Value read_path(FunctionArguments arguments, const FunctionContext& context) {
                               : call_function(kSubscript, std::array{*member, key}, context);
     member = &storage;
   }
-  return kMode == PathMode::kPresence ? Value::make_bool(true) : *member;
+  if (kMode == PathMode::kPresence) return Value::make_bool(true);
+  if (is_unchanged_value_placeholder(*member)) {
+    throw_error(kUnchangedValueCode,
+                "the field has Debezium's placeholder of an unchanged value, which only a property "
+                "may read");
+  }
+  return *member;
 }
 
 bool has_failed_conversion(const Value& input, const Value& result) {

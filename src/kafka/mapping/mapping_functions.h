@@ -14,14 +14,18 @@ enum MessageVariable : std::uint8_t {
   kKeyVariable,
   kValueVariable,
   kTimestampVariable,
+  kHeadersVariable,
   kMessageVariableCount
 };
 inline constexpr std::array<std::string_view, kMessageVariableCount> kMessageVariableNames = {
-    "key", "value", "timestamp"};
+    "key", "value", "timestamp", "headers"};
 
 inline constexpr std::string_view kHasFunction = "has";
 inline constexpr std::string_view kOptionalFunction = "optional";
 inline constexpr std::string_view kUncheckedFunction = "unchecked";
+
+// The code of the error of reading a field that has Debezium's placeholder.
+inline constexpr ErrorCode kUnchangedValueCode = ErrorCode::kNotFound;
 
 // The three functions above, for the binder. add_runtime_checks replaces their calls.
 std::span<const FunctionDefinition> list_mapping_functions();

@@ -18,9 +18,9 @@ enum RequestField : std::uint8_t { kMapping, kMessages, kKeyFormat, kValueFormat
 using RequestFields = JsonFields<4>;
 constexpr RequestFields::Names kRequestFieldNames = {"mapping", "messages", "key_format",
                                                      "value_format"};
-enum MessageField : std::uint8_t { kKey, kValue, kTimestamp };
-using MessageFields = JsonFields<3>;
-constexpr MessageFields::Names kMessageFieldNames = {"key", "value", "timestamp"};
+enum MessageField : std::uint8_t { kKey, kValue, kTimestamp, kHeaders };
+using MessageFields = JsonFields<4>;
+constexpr MessageFields::Names kMessageFieldNames = {"key", "value", "timestamp", "headers"};
 
 TimestampMs parse_message_timestamp(const MessageFields& fields, std::string_view description) {
   if (!fields.has_field(kTimestamp)) return absl::ToUnixMillis(absl::Now());
@@ -33,26 +33,36 @@ TimestampMs parse_message_timestamp(const MessageFields& fields, std::string_vie
 
 // The message passes through the bytes that a producer would send, as it does in a source.
 void write_result(JsonWriter& writer, element json, std::string_view description,
-                  MessageFormat value_format, MessageMapper& mapper, const Schema& schema) {
+                  const MappingOptions& options, MessageMapper& mapper, const Schema& schema) {
   const MessageFields fields(json, kMessageFieldNames, description, kInvalid);
   std::optional<std::string> key;
   if (fields.has_field(kKey)) {
-    key = fields.get_field(kKey).is_string() ? std::string(fields.get_string(kKey))
-                                             : simdjson::minify(fields.get_field(kKey));
+    key = fields.get_field(kKey).is_string() && !needs_registry(options.key_format)
+              ? std::string(fields.get_string(kKey))
+              : simdjson::minify(fields.get_field(kKey));
   }
   std::optional<std::string> value;
   if (fields.has_field(kValue)) {
     const bool is_raw =
-        fields.get_field(kValue).is_string() &&
-        (value_format == MessageFormat::kText || fields.get_string(kValue).starts_with('\0'));
+        fields.get_field(kValue).is_string() && (options.value_format == MessageFormat::kText ||
+                                                 fields.get_string(kValue).starts_with('\0'));
     value = is_raw ? std::string(fields.get_string(kValue))
                    : simdjson::minify(fields.get_field(kValue));
   }
+  std::vector<MessageHeader> headers;
+  if (fields.has_field(kHeaders)) {
+    for (const auto [name, text] : fields.get_object(kHeaders)) {
+      if (!text.is_string()) throw_error(kInvalid, "{}: each header must be a string", description);
+      headers.push_back({name, text.get_string().value_unsafe()});
+    }
+  }
+  const HeaderList header_list{
+      [](void* owner) { return *static_cast<std::vector<MessageHeader>*>(owner); }, &headers};
   std::string events;
   JsonWriter event_writer(events);
   const Result<EventBatch> batch =
-      mapper.map_message({key, value, parse_message_timestamp(fields, description)}, schema,
-                         &event_writer.begin_array());
+      mapper.map_message({key, value, parse_message_timestamp(fields, description), header_list},
+                         schema, &event_writer.begin_array());
   event_writer.end_array();
   writer.begin_object().write_key("events").write_raw(batch ? std::string_view(events) : "[]");
   writer.write_key("error");
@@ -86,6 +96,10 @@ Result<std::string> preview_mapping(std::string_view request_json, std::string_v
       options.key_format = parse_message_format("key_format", fields.get_string(kKeyFormat));
     if (fields.has_field(kValueFormat))
       options.value_format = parse_message_format("value_format", fields.get_string(kValueFormat));
+    const MappingOptions declared_options = options;
+    // A preview has the messages of a binary format as they are after decoding.
+    if (needs_registry(options.key_format)) options.key_format = MessageFormat::kJson;
+    if (needs_registry(options.value_format)) options.value_format = MessageFormat::kJson;
     const auto mapper = get_or_throw(MessageMapper::compile_mapping(mapping, catalog, options));
     std::string body;
     JsonWriter writer(body);
@@ -94,8 +108,8 @@ Result<std::string> preview_mapping(std::string_view request_json, std::string_v
     for (const element message : messages) {
       if (std::chrono::steady_clock::now() > deadline)
         throw_error(ErrorCode::kDeadlineExceeded, "timeout_ms elapsed after {} messages", index);
-      write_result(writer, message, fmt::format("messages[{}]", index++), options.value_format,
-                   *mapper, catalog->schema);
+      write_result(writer, message, fmt::format("messages[{}]", index++), declared_options, *mapper,
+                   catalog->schema);
       if (body.size() > kMaxResponseBytes) {
         throw_error(ErrorCode::kLimitExceeded, "the events of the preview exceed {} bytes",
                     kMaxResponseBytes);

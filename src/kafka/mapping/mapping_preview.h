@@ -7,7 +7,7 @@
 #include <string_view>
 
 #include "base/result.h"
-#include "kafka/mapping/message_format.h"
+#include "kafka/formats/message_format.h"
 #include "model/catalog.h"
 
 namespace epochgraph {

@@ -1,5 +1,6 @@
 #include "kafka/mapping/message_evaluator.h"
 
+#include "cypher/functions/function_tables.h"
 #include "query/planner/expression_planner.h"
 
 namespace epochgraph {
@@ -85,7 +86,18 @@ MessageProjection* MessageEvaluator::select_path(const Expression& expression) {
     MessageProjection* subject = select_path(expression.operands[0]);
     return subject == nullptr ? nullptr : &subject->add_field(expression.name);
   }
+  if (is_call_of(expression, kSubscriptFunction) && expression.operands[1].literal.is_string()) {
+    MessageProjection* subject = select_path(expression.operands[0]);
+    return subject == nullptr ? nullptr
+                              : &subject->add_field(expression.operands[1].literal.get_string());
+  }
   if (expression.kind != ExpressionKind::kVariable) return nullptr;
+  if (expression.variable.value == kHeadersVariable) {
+    if (options_.is_legacy)
+      throw_error(ErrorCode::kInvalidRequest, "headers need cluster version {}",
+                  kFourthClusterVersion);
+    return header_projection_ ? &*header_projection_ : &header_projection_.emplace();
+  }
   if (expression.variable.value == kValueVariable) return &value_projection_;
   if (expression.variable.value != kKeyVariable) return nullptr;
   return key_projection_ ? &*key_projection_ : &key_projection_.emplace();
@@ -135,6 +147,8 @@ void MessageEvaluator::load_message(const SourceMessage& message) {
       message.value
           ? decoder_.decode_value(*message.value, options_.value_format, value_projection_)
           : Value();
+  if (header_projection_)
+    frame_[kHeadersVariable] = MessageDecoder::decode_headers(message.headers, *header_projection_);
   const bool has_timestamp = message.timestamp >= 0 && message.timestamp <= kMaxTimestampMs;
   frame_[kTimestampVariable] = has_timestamp ? Value::make_datetime(message.timestamp) : Value();
   // It gives the offset of a time of day in a named zone.

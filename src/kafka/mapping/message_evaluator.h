@@ -3,9 +3,9 @@
 // Threads: one, as a Value. Errors are thrown as ErrorException.
 #pragma once
 
+#include "kafka/formats/message_decoder.h"
+#include "kafka/formats/source_message.h"
 #include "kafka/mapping/mapping_binder.h"
-#include "kafka/mapping/message_decoder.h"
-#include "kafka/mapping/source_message.h"
 #include "query/execution/evaluator.h"
 
 namespace epochgraph {
@@ -40,7 +40,8 @@ class MessageEvaluator : private SubqueryResolver {
   PlanExpression compile_bound_expression(BoundMappingExpression bound, bool checks_time_units);
   Value evaluate_plan(const PlanExpression& expression);
   std::optional<Value> resolve_subquery(std::uint32_t) override { return std::nullopt; }
-  // Returns nullptr unless `expression` is `key` or `value`, followed by any number of fields.
+  // Returns nullptr unless `expression` is `key`, `value` or `headers`, followed by any number of
+  // fields.
   MessageProjection* select_path(const Expression& expression);
   void select_fields(const Expression& expression);
   void inline_constants(PlanExpression& expression, const QueryPlan& plan);
@@ -54,7 +55,8 @@ class MessageEvaluator : private SubqueryResolver {
   Evaluator evaluator_{context_, frame_, *this};
   std::optional<MessageProjection> key_projection_;  // Absent if no expression reads the key.
   MessageProjection value_projection_;
-  MessageDecoder decoder_;
+  std::optional<MessageProjection> header_projection_;
+  MessageDecoder decoder_{options_.registry};
 };
 
 }  // namespace epochgraph

@@ -42,7 +42,8 @@ auto prefix_errors(std::string_view prefix, const Function& function) {
   try {
     return function();
   } catch (const ErrorException& exception) {
-    throw_error(kInvalid, "{}: {}", prefix, exception.what());
+    const bool is_unchanged = exception.get_error().code == kUnchangedValueCode;
+    throw_error(is_unchanged ? kUnchangedValueCode : kInvalid, "{}: {}", prefix, exception.what());
   }
 }
 
@@ -242,13 +243,18 @@ bool MessageMapper::test_condition(const std::optional<MappedExpression>& condit
 }
 
 std::optional<Value> MessageMapper::evaluate_field(const MappedField& field) {
-  if (!test_condition(field.condition)) return std::nullopt;
-  return prefix_errors(field.value.description, [&] {
-    Value value = evaluator_->evaluate_expression(field.value.compiled);
-    if (value.is_null() && field.property_key.empty()) throw_error(kInvalid, "the id is null");
-    if (field.checks_time_unit && value.is_int()) check_time_unit(value.get_int());
-    return value;
-  });
+  try {
+    if (!test_condition(field.condition)) return std::nullopt;
+    return prefix_errors(field.value.description, [&] {
+      Value value = evaluator_->evaluate_expression(field.value.compiled);
+      if (value.is_null() && field.property_key.empty()) throw_error(kInvalid, "the id is null");
+      if (field.checks_time_unit && value.is_int()) check_time_unit(value.get_int());
+      return value;
+    });
+  } catch (const ErrorException& exception) {
+    if (exception.get_error().code != kUnchangedValueCode || field.property_key.empty()) throw;
+    return std::nullopt;
+  }
 }
 
 Result<EventBatch> MessageMapper::map_message(const SourceMessage& message, const Schema& schema,

@@ -11,8 +11,8 @@
 
 #include "base/json_writer.h"
 #include "cypher/value/value.h"
-#include "kafka/mapping/message_format.h"
-#include "kafka/mapping/source_message.h"
+#include "kafka/formats/message_format.h"
+#include "kafka/formats/source_message.h"
 #include "model/catalog.h"
 #include "model/event_parser.h"
 

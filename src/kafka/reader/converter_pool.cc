@@ -44,7 +44,7 @@ std::vector<std::optional<ConvertedMessage>> ConverterPool::convert_entries(
 void ConverterPool::start_threads() {
   const auto run_thread = [this](const std::stop_token& stop_token) {
     request_batch_scheduling();
-    MessageConverter converter(definition_);
+    MessageConverter converter(definition_, registry_);
     std::unique_lock lock(mutex_);
     while (work_condition_.wait(lock, stop_token, [&] { return !unclaimed_entries_.empty(); }))
       convert_blocks(converter, lock);

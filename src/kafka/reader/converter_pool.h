@@ -20,10 +20,13 @@ struct ConvertedMessage {
 
 class ConverterPool {
  public:
-  // `definition` and `channel` outlive the pool.
-  ConverterPool(const SourceDefinition& definition, const ReaderChannel& channel,
-                std::size_t thread_count)
-      : definition_(definition), channel_(channel), thread_count_(thread_count) {}
+  // The arguments outlive the pool.
+  ConverterPool(const SourceDefinition& definition, const SchemaRegistry* registry,
+                const ReaderChannel& channel, std::size_t thread_count)
+      : definition_(definition),
+        registry_(registry),
+        channel_(channel),
+        thread_count_(thread_count) {}
 
   // Returns one element for each entry. It is absent if the caller has to convert the message: the
   // chunk is short, the message is invalid, or its events are much larger than it. The calling
@@ -37,6 +40,7 @@ class ConverterPool {
   void convert_blocks(MessageConverter& converter, std::unique_lock<std::mutex>& lock);
 
   const SourceDefinition& definition_;
+  const SchemaRegistry* registry_;
   const ReaderChannel& channel_;
   const std::size_t thread_count_;
 

@@ -16,7 +16,7 @@ TEST(ConverterPoolTest, AgreesWithOneConverterUnderEachSchema) {
   for (std::size_t index = 0; index < values.size(); ++index)
     entries[index].value = values[index] = index % 100 == 7 ? "?" : std::to_string(index);
   const ReaderChannel channel(get_thread_runtime(), 0, [](const ReaderEvent&) {});
-  ConverterPool pool(definition, channel, 3);
+  ConverterPool pool(definition, nullptr, channel, 3);
   MessageConverter converter(definition);
   // The schemas give "rank" different ids.
   for (const char* properties : {R"("rank": "int")", R"("age": "int", "rank": "int")"}) {

@@ -29,8 +29,9 @@ Record read_record(ByteReader& reader) {
 Status MessageConverter::set_catalog(const CatalogPtr& catalog) {
   if (catalog == catalog_) return {};
   if (!definition_.mapping.empty() && (!catalog_ || catalog_->schema != catalog->schema)) {
-    auto mapper = MessageMapper::compile_mapping(definition_.mapping, catalog,
-                                                 definition_.get_mapping_options());
+    MappingOptions options = definition_.get_mapping_options();
+    options.registry = registry_;
+    auto mapper = MessageMapper::compile_mapping(definition_.mapping, catalog, options);
     if (!mapper) return make_mapping_halt(mapper.get_error().message);
     mapper_ = *std::move(mapper);
   }

@@ -13,8 +13,10 @@ namespace epochgraph {
 
 class MessageConverter {
  public:
-  // `definition` outlives the converter.
-  explicit MessageConverter(const SourceDefinition& definition) : definition_(definition) {}
+  // The arguments outlive the converter. See MappingOptions::registry.
+  explicit MessageConverter(const SourceDefinition& definition,
+                            const SchemaRegistry* registry = nullptr)
+      : definition_(definition), registry_(registry) {}
 
   // Call it first. Fails with kHaltCode if the mapping does not compile under the schema.
   Status set_catalog(const CatalogPtr& catalog);
@@ -31,6 +33,7 @@ class MessageConverter {
   Status check_compacted_record(const Record& record) const;
 
   const SourceDefinition& definition_;
+  const SchemaRegistry* registry_;
   CatalogPtr catalog_;
   std::unique_ptr<MessageMapper> mapper_;  // Null if the messages are events.
 };

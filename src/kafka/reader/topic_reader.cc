@@ -4,6 +4,7 @@
 #include "kafka/client/topic_session.h"
 #include "kafka/reader/batch_builder.h"
 #include "kafka/reader/converter_pool.h"
+#include "kafka/reader/schema_loader.h"
 
 namespace epochgraph {
 namespace {
@@ -32,14 +33,16 @@ Error make_resume_request() { return {kHaltCode, ""}; }
 
 class TopicReader {
  public:
-  TopicReader(const KafkaClientFactory& create_client, SourceState source,
+  TopicReader(const KafkaClientFactory& create_client,
+              const RegistryClientFactory& create_registry_client, SourceState source,
               std::vector<PartitionCursor> cursors, ReaderChannel& channel)
       : create_client_(create_client),
         source_(std::move(source)),
         halted_message_(find_halted_message(source_.lease.halt_cause)),
         posted_binding_(source_.binding),
         cursors_(std::move(cursors)),
-        channel_(channel) {
+        channel_(channel),
+        schemas_(source_.definition, create_registry_client) {
     // A source from version 0.1.0 or from a backup has no binding, although it has read the topic.
     const bool is_start_resolved = source_.definition.start_mode != StartMode::kEarliest ||
                                    !cursors_.empty() ||
@@ -103,7 +106,7 @@ class TopicReader {
     for (Duration delay{}; channel_.sleep_for(delay) &&
                            channel_.get_partition_count() <= session.get_partition_count();) {
       const std::vector<TopicEntry> chunk = poll_chunk(session);
-      const Status status = add_entries(chunk, session);
+      const Status status = add_chunk(chunk, session);
       post_batches();
       RETURN_IF_ERROR(status);
       if (!is_verified && session.is_verified()) {
@@ -150,7 +153,26 @@ class TopicReader {
     return entries;
   }
 
-  Status add_entries(const std::vector<TopicEntry>& entries, TopicSession& session) {
+  Status add_chunk(std::span<const TopicEntry> entries, TopicSession& session) {
+    do {
+      const Result<std::size_t> ready_count = schemas_.load_schemas(entries);
+      if (!ready_count) return handle_missing_schema(entries.front(), ready_count.get_error());
+      RETURN_IF_ERROR(add_entries(entries.first(*ready_count), session));
+      entries = entries.subspan(*ready_count);
+    } while (!entries.empty() && !channel_.is_stopped());
+    return {};
+  }
+
+  // The message is not invalid, so "on_invalid": "skip" does not pass it.
+  Status handle_missing_schema(const TopicEntry& entry, const Error& error) {
+    if (error.code != ErrorCode::kNotFound || !(halted_message_ || schemas_.is_schema_lost()))
+      return error;
+    const MessagePosition position{entry.partition, entry.anchor.offset};
+    advance_to_message(position);
+    return make_invalid_message_halt(position, error.message);
+  }
+
+  Status add_entries(std::span<const TopicEntry> entries, TopicSession& session) {
     RETURN_IF_ERROR(set_catalog(channel_.get_catalog()));
     is_catalog_confirmed_ = is_sole_partition_confirmed_ = false;
     const CatalogPtr pool_catalog = catalog_;
@@ -253,8 +275,10 @@ class TopicReader {
   std::vector<PartitionCursor> cursors_;  // Including the batches that are not accepted yet.
   ReaderChannel& channel_;
   FetchSizer fetch_sizer_;
-  MessageConverter converter_{source_.definition};
-  ConverterPool pool_{source_.definition, channel_, count_pool_threads(source_)};
+  SchemaLoader schemas_;
+  MessageConverter converter_{source_.definition, &schemas_.get_registry()};
+  ConverterPool pool_{source_.definition, &schemas_.get_registry(), channel_,
+                      count_pool_threads(source_)};
   BatchBuilder builder_{cursors_};
   CatalogPtr catalog_;
   std::size_t turn_count_ = 0;
@@ -278,9 +302,11 @@ Result<EndOffsetSample> sample_end_offsets(KafkaClient& client, ReaderChannel& c
 
 }  // namespace
 
-void run_topic_reader(const KafkaClientFactory& create_client, SourceState source,
+void run_topic_reader(const KafkaClientFactory& create_client,
+                      const RegistryClientFactory& create_registry_client, SourceState source,
                       std::vector<PartitionCursor> cursors, ReaderChannel& channel) {
-  TopicReader(create_client, std::move(source), std::move(cursors), channel).read_topic();
+  TopicReader(create_client, create_registry_client, std::move(source), std::move(cursors), channel)
+      .read_topic();
 }
 
 void run_end_offset_monitor(const KafkaClientFactory& create_client,

@@ -17,7 +17,7 @@ using Property = std::pair<std::string_view, std::string_view>;
 constexpr auto kSecretNames = std::to_array<std::string_view>(
     {"sasl.password", "ssl.key.password", "ssl.key.pem", "ssl.keystore.password",
      // A PEM bundle often includes the private key, and an API key is often the user name.
-     "ssl.certificate.pem", "sasl.username"});
+     "ssl.certificate.pem", "sasl.username", kRegistryUsernameProperty, kRegistryPasswordProperty});
 
 // clang-format off
 constexpr auto kPublicNames = std::to_array<std::string_view>({
@@ -171,6 +171,8 @@ bool is_secret_property(std::string_view name) {
 
 ClientProperties build_client_properties(const SourceDefinition& definition) {
   ClientProperties properties = definition.properties;
+  std::erase_if(properties,
+                [](const auto& property) { return is_registry_property(property.first); });
   for (const auto& [name, value] : kDefaultProperties) properties.emplace(name, value);
   for (const auto& [name, value] : kFixedProperties) properties[std::string(name)] = value;
   properties["bootstrap.servers"] = definition.brokers;

@@ -8,6 +8,13 @@
 namespace epochgraph {
 
 inline constexpr std::string_view kRedactedValue = "<redacted>";
+// These come from "schema_registry", and are not passed to librdkafka.
+inline constexpr std::string_view kRegistryUsernameProperty = "schema_registry.username";
+inline constexpr std::string_view kRegistryPasswordProperty = "schema_registry.password";
+
+constexpr bool is_registry_property(std::string_view name) {
+  return name == kRegistryUsernameProperty || name == kRegistryPasswordProperty;
+}
 
 // Accepts only listed names, so that a property of a later librdkafka is refused until it has been
 // reviewed. librdkafka checks the values when a client is created.

@@ -19,6 +19,8 @@ constexpr std::size_t kMaxJsonBytes = std::size_t{4} << 20;
 constexpr std::size_t kMaxNameBytes = 128;
 constexpr std::size_t kMaxTopicBytes = 249;
 constexpr std::size_t kMaxBrokersBytes = 4096;
+// No offset is this large, which KafkaClient::find_offsets_at relies on.
+constexpr TimestampMs kMinStartTime = 1'009'843'200'000;
 
 enum Field : std::uint8_t {
   kBrokers,
@@ -35,9 +37,10 @@ enum Field : std::uint8_t {
   kTombstones,
   kNodeDeletes,
   kKeyFormat,
-  kValueFormat
+  kValueFormat,
+  kSchemaRegistry
 };
-using DefinitionFields = JsonFields<15>;
+using DefinitionFields = JsonFields<16>;
 constexpr DefinitionFields::Names kFieldNames = {"brokers",
                                                  "topic",
                                                  "start",
@@ -52,7 +55,8 @@ constexpr DefinitionFields::Names kFieldNames = {"brokers",
                                                  "tombstones",
                                                  "node_deletes",
                                                  "key_format",
-                                                 "value_format"};
+                                                 "value_format",
+                                                 "schema_registry"};
 
 // The error does not repeat `text`, since a broker list may have been given a password.
 Status validate_characters(std::string_view description, std::string_view text,
@@ -93,10 +97,47 @@ void parse_start(element start, SourceDefinition& definition) {
   simdjson::dom::object object;
   if (start.get(object) != simdjson::SUCCESS || object.size() == 0) {
     throw_error(kInvalid, R"("start" must be "earliest", "latest", or an offset for each topic )"
-                          R"(partition, as in {{"0": 120, "1": 98}})");
+                          R"(partition, as in {{"0": 120, "1": 98}}, or {{"timestamp": TIME}})");
   }
   definition.start_mode = StartMode::kOffsets;
-  definition.start_offsets = parse_start_offsets(object);
+  if (object.size() > 1 || object.begin().key() != "timestamp") {
+    definition.start_offsets = parse_start_offsets(object);
+    return;
+  }
+  const element time = object.begin().value();
+  const Result<TimestampMs> start_time =
+      time.is_string()  ? parse_timestamp(time.get_string().value_unsafe())
+      : time.is_int64() ? validate_timestamp_ms(time.get_int64().value_unsafe())
+                        : make_error(kInvalid, "it must be ISO 8601 text or milliseconds");
+  if (!start_time)
+    throw_error(kInvalid, "the start's \"timestamp\": {}", start_time.get_error().message);
+  if (*start_time < kMinStartTime)
+    throw_error(kInvalid, "the start's \"timestamp\" must be after 2001");
+  definition.start_time = *start_time;
+}
+
+void parse_registry(element json, SourceDefinition& definition) {
+  static constexpr JsonFields<4>::Names kNames = {"url", "ca_file", "username", "password"};
+  const JsonFields<4> fields(json, kNames, "\"schema_registry\"", kInvalid);
+  definition.registry_url = fields.get_string(0);
+  get_or_throw(validate_characters("the registry's \"url\"", definition.registry_url,
+                                   kMaxBrokersBytes, "._-:[]/~%"));
+  if (fields.has_field(1)) definition.registry_ca_path = fields.get_string(1);
+  if (!fields.has_field(2) && !fields.has_field(3)) return;
+  definition.properties.emplace(kRegistryUsernameProperty, fields.get_string(2));
+  definition.properties.emplace(kRegistryPasswordProperty, fields.get_string(3));
+}
+
+void write_registry(JsonWriter& writer, const SourceDefinition& definition) {
+  writer.write_key("schema_registry").begin_object();
+  writer.write_key("url").write_string(definition.registry_url);
+  if (!definition.registry_ca_path.empty())
+    writer.write_key("ca_file").write_string(definition.registry_ca_path);
+  if (definition.properties.contains(std::string(kRegistryUsernameProperty))) {
+    writer.write_key("username").write_string(kRedactedValue);
+    writer.write_key("password").write_string(kRedactedValue);
+  }
+  writer.end_object();
 }
 
 ClientProperties parse_properties(simdjson::dom::object object) {
@@ -108,6 +149,8 @@ ClientProperties parse_properties(simdjson::dom::object object) {
     }
     const std::string text = value.is_string() ? std::string(value.get_string().value_unsafe())
                                                : simdjson::minify(value);
+    if (is_registry_property(name))
+      throw_error(kInvalid, "{} is no property of Kafka", quote_text(name));
     if (!properties.emplace(name, text).second) {
       throw_error(kInvalid, "\"properties\" repeats {}", quote_text(name));
     }
@@ -235,9 +278,16 @@ SourceDefinition parse_fields(const DefinitionFields& fields) {
     definition.key_format = parse_message_format("key_format", fields.get_string(kKeyFormat));
   if (fields.has_field(kValueFormat))
     definition.value_format = parse_message_format("value_format", fields.get_string(kValueFormat));
-  if (definition.value_format == MessageFormat::kText && definition.mapping.empty())
-    throw_error(kInvalid, R"("value_format": "text" needs a "mapping")");
-  std::size_t byte_count = definition.mapping.size();
+  if (definition.value_format > MessageFormat::kJson && definition.mapping.empty())
+    throw_error(kInvalid, R"("value_format": "{}" needs a "mapping")",
+                get_format_name(definition.value_format));
+  if (fields.has_field(kSchemaRegistry))
+    parse_registry(fields.get_field(kSchemaRegistry), definition);
+  if ((needs_registry(definition.key_format) || needs_registry(definition.value_format)) &&
+      definition.registry_url.empty())
+    throw_error(kInvalid,
+                R"(the formats "avro" and "protobuf" need "schema_registry": {{"url": ...}})");
+  std::size_t byte_count = definition.mapping.size() + definition.registry_ca_path.size();
   for (const auto& [name, value] : definition.properties) byte_count += value.size();
   if (byte_count > kMaxDefinitionBytes) {
     throw_error(ErrorCode::kRequestTooLarge,
@@ -248,6 +298,15 @@ SourceDefinition parse_fields(const DefinitionFields& fields) {
 }
 
 }  // namespace
+
+RegistryAccess SourceDefinition::get_registry_access() const {
+  const auto get_property = [&](std::string_view name) {
+    const auto property = properties.find(std::string(name));
+    return property == properties.end() ? "" : property->second;
+  };
+  return {registry_url, registry_ca_path, get_property(kRegistryUsernameProperty),
+          get_property(kRegistryPasswordProperty)};
+}
 
 Status validate_source_name(std::string_view name) {
   return validate_characters("a source name", name, kMaxNameBytes, "._-");
@@ -284,10 +343,12 @@ void write_definition_fields(JsonWriter& writer, const SourceDefinition& definit
     writer.write_key("key_format").write_string(get_format_name(definition.key_format));
   if (definition.value_format != MessageFormat::kUndeclared)
     writer.write_key("value_format").write_string(get_format_name(definition.value_format));
+  if (!definition.registry_url.empty()) write_registry(writer, definition);
   writer.write_key("mapping");
   definition.mapping.empty() ? writer.write_null() : writer.write_raw(definition.mapping);
   writer.write_key("properties").begin_object();
   for (const auto& [name, value] : definition.properties) {
+    if (is_registry_property(name)) continue;
     writer.write_key(name).write_string(is_secret_property(name) ? kRedactedValue : value);
   }
   writer.end_object();

@@ -9,7 +9,9 @@
 
 #include "base/json_writer.h"
 #include "base/result.h"
-#include "kafka/mapping/message_format.h"
+#include "base/time.h"
+#include "kafka/formats/message_format.h"
+#include "kafka/formats/schema_registry.h"
 
 namespace epochgraph {
 
@@ -64,7 +66,12 @@ struct SourceDefinition {
   bool is_legacy = false;
   MessageFormat key_format = MessageFormat::kUndeclared;
   MessageFormat value_format = MessageFormat::kUndeclared;
+  // The registry's credentials are among `properties`, so that they are secrets like the others.
+  std::string registry_url;
+  std::string registry_ca_path;
+  std::optional<TimestampMs> start_time;  // With kOffsets. A PUT resolves it to `start_offsets`.
 
+  RegistryAccess get_registry_access() const;
   MappingOptions get_mapping_options() const { return {key_format, value_format, is_legacy}; }
   bool operator==(const SourceDefinition&) const = default;
 };

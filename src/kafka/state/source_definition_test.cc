@@ -119,7 +119,7 @@ TEST(SourceRecordsTest, DefinitionHasItsGoldenBytes) {
       R"("allow_compaction": {"A": ["p"]}, "key_format": "text", "value_format": "json",)"
       R"("mapping": [])");
   EXPECT_EQ(absl::BytesToHexString(encode_definition(definition)),
-            "0306623a39303932017402010a010000000000025b5d01010101014101017000000201");
+            "0306623a39303932017402010a010000000000025b5d01010101014101017000000201000000");
 }
 
 TEST(SourceRecordsTest, StoredQuarantinePolicyReadsAsHalt) {

@@ -62,6 +62,7 @@ class KafkaCluster:
         return f"127.0.0.1:{self.base_port + 2 * broker_id + is_secure}"
 
     def start_java(self, log_name: str, arguments: list, **options) -> subprocess.Popen:
+        """A later "-cp" or "-jar" in `arguments` replaces the brokers' class path."""
         with open(self.directory / f"{log_name}.txt", "w") as log:
             options = {"stdout": log, "stderr": log, "text": True, **options}
             process = subprocess.Popen([*JAVA_COMMAND, *arguments], **options)

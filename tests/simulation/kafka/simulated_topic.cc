@@ -70,6 +70,9 @@ class SimulatedKafkaClient final : public KafkaClient {
     }
     return offsets;
   }
+  Result<PartitionOffsets> find_offsets_at(TimestampMs, std::size_t) override {
+    return make_error(ErrorCode::kInvalidRequest, "the simulated topic has no index of times");
+  }
   Result<std::int64_t> fetch_offset(LogBoundary boundary, std::size_t partition) override {
     RETURN_IF_ERROR(wait_for_brokers([&] { return is_readable(partition); }));
     const TopicPartition& log = topic_.partitions[partition];

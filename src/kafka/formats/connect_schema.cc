@@ -1,15 +1,12 @@
-#include "kafka/mapping/connect_schema.h"
+#include "kafka/formats/connect_schema.h"
 
 #include <absl/strings/escaping.h>
 #include <absl/strings/numbers.h>
 
-#include <algorithm>
-#include <array>
-#include <cmath>
 #include <map>
 #include <memory>
 
-#include "cypher/value/datetime.h"
+#include "kafka/formats/logical_types.h"
 
 namespace epochgraph {
 namespace {
@@ -17,62 +14,16 @@ namespace {
 using JsonResult = simdjson::simdjson_result<simdjson::dom::element>;
 constexpr ErrorCode kInvalid = ErrorCode::kInvalidEvent;
 
-struct TemporalEncoding {
-  std::string_view name;
-  ValueType type;
-  // Milliseconds are the integer times `multiplier`, divided by `divisor`.
-  std::int64_t multiplier = 1;
-  std::int64_t divisor = 1;
-};
-
-constexpr auto kTemporalEncodings = std::to_array<TemporalEncoding>({
-    {"org.apache.kafka.connect.data.Date", ValueType::kDateTime, kMillisPerDay},
-    {"org.apache.kafka.connect.data.Timestamp", ValueType::kDateTime},
-    {"org.apache.kafka.connect.data.Time", ValueType::kLocalTime},
-    {"io.debezium.time.Date", ValueType::kDateTime, kMillisPerDay},
-    {"io.debezium.time.Timestamp", ValueType::kDateTime},
-    {"io.debezium.time.MicroTimestamp", ValueType::kDateTime, 1, 1000},
-    {"io.debezium.time.NanoTimestamp", ValueType::kDateTime, 1, 1'000'000},
-    {"io.debezium.time.Time", ValueType::kLocalTime},
-    {"io.debezium.time.MicroTime", ValueType::kLocalTime, 1, 1000},
-    {"io.debezium.time.NanoTime", ValueType::kLocalTime, 1, 1'000'000},
-});
-
 std::string_view get_text(JsonResult json) {
   std::string_view text;
   return json.get(text) == simdjson::SUCCESS ? text : "";
 }
 
-Value convert_temporal(const TemporalEncoding& encoding, const Value& value) {
-  if (!value.is_int()) throw_error(kInvalid, "a value of {} must be an integer", encoding.name);
-  const __int128 milliseconds =
-      __int128{divide_rounding_down(value.get_int(), encoding.divisor)} * encoding.multiplier;
-  if (encoding.type == ValueType::kDateTime) return make_checked_datetime(milliseconds);
-  if (milliseconds < 0 || milliseconds >= kMillisPerDay)
-    throw_error(kInvalid, "a value of {} must be a time of day", encoding.name);
-  return make_local_temporal(encoding.type, milliseconds);
-}
-
-// `base64` encodes the unscaled integer in big-endian two's complement.
-Value convert_decimal(std::string_view base64, std::optional<std::int64_t> scale) {
+Value convert_base64_decimal(std::string_view base64, std::optional<std::int64_t> scale) {
   std::string bytes;
-  if (!scale || *scale != static_cast<std::int32_t>(*scale) ||
-      !absl::Base64Unescape(std::string(base64), &bytes) || bytes.empty() ||
-      bytes.size() > sizeof(__int128)) {
+  if (!absl::Base64Unescape(std::string(base64), &bytes))
     throw_error(kInvalid, "a decimal must have a scale, and 1 to 16 bytes in base64");
-  }
-  unsigned __int128 bits = (bytes[0] & 0x80) != 0 ? ~static_cast<unsigned __int128>(0) : 0;
-  for (const char byte : bytes) bits = bits << 8 | static_cast<unsigned char>(byte);
-  const auto unscaled = static_cast<__int128>(bits);
-  if (*scale == 0) {
-    const auto integer = static_cast<std::int64_t>(unscaled);
-    if (integer != unscaled) throw_error(kInvalid, "a decimal of scale 0 exceeds 64 bits");
-    return Value::make_int(integer);
-  }
-  double number = 0;
-  if (!absl::SimpleAtod(fmt::format("{}e{}", unscaled, -*scale), &number) || std::isinf(number))
-    throw_error(kInvalid, "a decimal of scale {} exceeds the range of a float", *scale);
-  return Value::make_float(number);
+  return convert_decimal(bytes, scale);
 }
 
 // One schema of the document. It is indexed when a value first needs it, so that neither an unread
@@ -90,16 +41,16 @@ class LogicalType {
   Value convert_value(JsonResult json, const Value& value) {
     if (value.is_null()) return value;
     if (schema_.is_object()) index_schema(std::exchange(schema_, {}));
-    const auto encoding = std::ranges::find(kTemporalEncodings, name_, &TemporalEncoding::name);
-    if (encoding != kTemporalEncodings.end()) return convert_temporal(*encoding, value);
+    if (const TemporalEncoding* encoding = find_temporal_encoding(name_))
+      return convert_temporal(*encoding, value);
     // With decimal.format=NUMERIC, a decimal is a JSON number.
-    if (name_ == "org.apache.kafka.connect.data.Decimal" && !value.is_number())
-      return convert_decimal(get_text(json), scale_);
-    if (name_ == "io.debezium.data.VariableScaleDecimal") {
+    if (name_ == kConnectDecimalName && !value.is_number())
+      return convert_base64_decimal(get_text(json), scale_);
+    if (name_ == kVariableScaleDecimalName) {
       const auto scale = json["scale"].get_int64();
-      return convert_decimal(get_text(json["value"]), scale.error() == simdjson::SUCCESS
-                                                          ? std::optional(scale.value_unsafe())
-                                                          : std::nullopt);
+      return convert_base64_decimal(
+          get_text(json["value"]),
+          scale.error() == simdjson::SUCCESS ? std::optional(scale.value_unsafe()) : std::nullopt);
     }
     if (value.is_map()) return convert_fields(json.get_object().value(), value);
     if (!value.is_list() || !member_type_) return value;

@@ -1,4 +1,4 @@
-#include "kafka/mapping/message_projection.h"
+#include "kafka/formats/message_projection.h"
 
 #include <absl/container/inlined_vector.h>
 
@@ -15,6 +15,28 @@ MessageProjection& MessageProjection::add_field(std::string_view name) {
     field->name_ = name;
   }
   return *field;
+}
+
+const MessageProjection& MessageProjection::get_whole() {
+  static const MessageProjection kWhole = [] {
+    MessageProjection projection;
+    projection.select_whole_value();
+    return projection;
+  }();
+  return kWhole;
+}
+
+const MessageProjection* MessageProjection::find_field(std::string_view name) const {
+  if (is_whole_) return this;
+  const auto field =
+      std::ranges::lower_bound(fields_, name, std::less<>(), &MessageProjection::name_);
+  return field == fields_.end() || field->name_ != name ? nullptr : &*field;
+}
+
+void MapBuilder::add_entry(std::string_view name, Value value) {
+  if (!simdjson::validate_utf8(name)) throw_error(ErrorCode::kInvalidEvent, "a name is not UTF-8");
+  check_value_size(byte_count_ += name.size() + value.get_byte_size());
+  entries_.push_back({std::string(name), std::move(value)});
 }
 
 Value MessageProjection::convert_json(simdjson::dom::element json) const {

@@ -2,18 +2,25 @@
 #pragma once
 
 #include <cstdint>
+#include <optional>
 #include <string_view>
 
 namespace epochgraph {
 
 // The numeric values are part of the stored format.
-enum class MessageFormat : std::uint8_t { kUndeclared, kJson, kText };
+enum class MessageFormat : std::uint8_t { kUndeclared, kJson, kText, kAvro, kProtobuf };
+
+constexpr bool needs_registry(MessageFormat format) { return format >= MessageFormat::kAvro; }
+
+class SchemaRegistry;
 
 // What a mapping depends on besides its entries.
 struct MappingOptions {
   MessageFormat key_format = MessageFormat::kUndeclared;
   MessageFormat value_format = MessageFormat::kUndeclared;
   bool is_legacy = false;  // The entries need migrate_mapping.
+  // Has the schema of each message that is mapped, and outlives the mapper.
+  const SchemaRegistry* registry = nullptr;
 };
 
 // Throws ErrorException, whose message names `field_name`.
@@ -24,5 +31,7 @@ std::string_view get_format_name(MessageFormat format);
 // Removes the zero byte and the 4-byte schema id that a schema registry's serializer prepends. No
 // JSON text starts with a zero byte.
 std::string_view strip_registry_prefix(std::string_view bytes);
+// Returns the schema id of that prefix, and removes the prefix from `bytes`.
+std::optional<std::uint32_t> take_schema_id(std::string_view& bytes);
 
 }  // namespace epochgraph

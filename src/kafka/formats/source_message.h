@@ -3,15 +3,28 @@
 
 #include <optional>
 #include <string_view>
+#include <vector>
 
 #include "base/time.h"
 
 namespace epochgraph {
 
+struct MessageHeader {
+  std::string_view name;
+  std::optional<std::string_view> value;
+};
+
+// Lists a message's headers only for a mapping that reads them.
+struct HeaderList {
+  std::vector<MessageHeader> (*list_headers)(void* owner) = nullptr;
+  void* owner = nullptr;
+};
+
 struct SourceMessage {
   std::optional<std::string_view> key;
   std::optional<std::string_view> value;  // Absent in a tombstone.
   TimestampMs timestamp = -1;             // Negative if the message has none.
+  HeaderList headers;
 };
 
 }  // namespace epochgraph

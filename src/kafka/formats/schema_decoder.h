@@ -1,0 +1,28 @@
+// Decodes the binary messages of one registered schema.
+// Threads: one, as a Value. Errors are thrown as ErrorException.
+#pragma once
+
+#include <memory>
+
+#include "kafka/formats/message_projection.h"
+#include "kafka/formats/schema_registry.h"
+
+namespace epochgraph {
+
+class SchemaDecoder {
+ public:
+  virtual ~SchemaDecoder() = default;
+
+  // `bytes` follow the registry's prefix.
+  virtual Value decode_message(std::string_view bytes, const MessageProjection& projection) = 0;
+};
+
+std::unique_ptr<SchemaDecoder> create_avro_decoder(const RegisteredSchema& schema);
+std::unique_ptr<SchemaDecoder> create_protobuf_decoder(const RegisteredSchema& schema);
+
+// The memory that decoding a message of `byte_count` bytes may take, before its values are built.
+constexpr std::size_t compute_decoding_limit(std::size_t byte_count) {
+  return std::min((std::size_t{1} << 20) + 256 * byte_count, std::size_t{64} << 20);
+}
+
+}  // namespace epochgraph

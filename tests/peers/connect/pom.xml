@@ -1,0 +1,19 @@
+<!-- Kafka Connect and Debezium, which the tests run. Nothing of them is linked or distributed. -->
+<project>
+  <modelVersion>4.0.0</modelVersion>
+  <groupId>epochgraph</groupId>
+  <artifactId>kafka-connect</artifactId>
+  <version>1</version>
+  <dependencies>
+    <dependency>
+      <groupId>org.apache.kafka</groupId>
+      <artifactId>connect-runtime</artifactId>
+      <version>4.3.1</version>
+    </dependency>
+    <dependency>
+      <groupId>io.debezium</groupId>
+      <artifactId>debezium-connector-postgres</artifactId>
+      <version>3.7.1.Final</version>
+    </dependency>
+  </dependencies>
+</project>

@@ -1,0 +1,22 @@
+<!-- The schema registry that the tests run. Nothing of it is linked or distributed. -->
+<project>
+  <modelVersion>4.0.0</modelVersion>
+  <groupId>epochgraph</groupId>
+  <artifactId>schema-registry</artifactId>
+  <version>1</version>
+  <dependencies>
+    <dependency>
+      <groupId>io.apicurio</groupId>
+      <artifactId>apicurio-registry-app</artifactId>
+      <version>2.3.1.Final</version>
+      <type>tar.gz</type>
+      <classifier>all</classifier>
+      <exclusions>
+        <exclusion>
+          <groupId>*</groupId>
+          <artifactId>*</artifactId>
+        </exclusion>
+      </exclusions>
+    </dependency>
+  </dependencies>
+</project>
