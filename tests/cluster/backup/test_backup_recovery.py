@@ -5,6 +5,7 @@ import shutil
 import signal
 import subprocess
 import sys
+import time
 from pathlib import Path
 from typing import Any, Callable
 
@@ -122,6 +123,28 @@ def test_replicas_supply_the_epochs_that_no_sequencer_has(
     assert client.post_events("late", [NOOP], 1).error_code == "SEQUENCE_CONFLICT"
     assert client.post_events(STREAM, load.events, 1).body["skipped_count"] == len(load.events)
     assert_graph_equals(client, load.graphs[-1])
+
+
+def test_request_that_no_sequencer_has_is_not_applied_again(
+    start_cluster: StartCluster, tmp_path: Path
+) -> None:
+    cluster = start_cluster(partitions=1, storage_nodes=3)
+    cluster.wait_until_healthy()
+    cluster.create_client().put_schema({"nodes": {"Late": {"id": "int"}}})
+    query_set = {"queries": [{"query": "RETURN 1"}]}
+    cluster.create_client().send_request("PUT", "/v1/query-sets/s", query_set).get_success_body()
+    old_sequencer = stop_first_sequencer(cluster)
+    events = [upsert_node(("Late", 1))]
+    request = {"query_set": "s", "events": events, "request_id": "r", "timeout_ms": 20_000}
+    request["request_time"] = int(time.time() * 1000) + 5000
+    cluster.create_client().send_request("POST", "/v1/queries", request).get_success_body()
+    kill_nodes(cluster, exited_count=1)
+
+    run_recovery([old_sequencer, *list_directories(cluster, "storage")], tmp_path / "backup")
+    client = restore_backup(start_cluster, tmp_path / "backup")
+    assert client.send_request("GET", "/v1/query-sets/s").body == query_set
+    assert "may have applied" in client.send_request("POST", "/v1/queries", request).body["error"]["message"]
+    assert client.get_stream("epochgraph-requests")["accepted_seq"] == 1
 
 
 @pytest.mark.parametrize("max_delivery_bytes", [None, 64])
