@@ -127,6 +127,7 @@ figures are those of the commits that they describe; [docs/](../docs) has the cu
 - [Splitting the pipeline, and the queries that lose to PostgreSQL](design/pipeline-split.md)
 - [The planner's rules and their thresholds](design/planner-rules.md)
 - [Where the production profile spends CPU and memory](design/production-profile-costs.md)
+- [A checkout in one request: request ids, query sets and statistics](design/checkout-requests.md)
 - [Server cores at peak load](design/cores-at-peak.md)
 - [Quantified path patterns](design/quantified-paths.md)
 - [A recovery refuses whatever its files do not prove](design/recovery-rule.md)

@@ -126,6 +126,7 @@ None is written below that version. A field that a message gains is a `TrailingF
 | Source definition, version 3 | `node_deletes`, `tombstones`, the listed properties and the message formats. The mapping of an earlier version is translated on each read. |
 | Backup manifest, version 3 | The encoding of version 2. It marks a backup with any addition of this table. A divided backup also has the files `snapshot` and `shard-I`. |
 | `storage/runs/EPOCH-PARTITION`, version 1 | A bulk load's rows, until their checkpoint exists |
+| Request ids | Those of an epoch end its log entry, and all remembered ones end the snapshot (`src/format/stored_request_ids.h`). Query sets are the metadata `query-set/`, and a restore adds `backup-request-time`. Messages 6 and 7 gather statistics. |
 | Partial result of `stDev` | A boolean among the values announces their count, sum and sum of squares |
 | `identity` | A last line with the log's id |
 | Metadata | `stream-hash-bytes`, `load/activity`, `clock/last_offset`, an offset in `clock/unconfirmed`, `source/recovery/` and `source/unlisted-skips/` |

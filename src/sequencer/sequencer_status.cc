@@ -142,6 +142,8 @@ void SequencerMember::collect_metrics(MetricSamples& samples) const {
   add_gauge("subscriptions", "Storage subscriptions at this member.",
             slice_feed_.get_subscription_count());
   add_gauge("streams", "Streams with a position.", history_.get_state().streams.get_size());
+  add_gauge("request_ids", "Remembered ids of query requests with events.",
+            history_.get_state().request_ids.get_id_count());
   const std::size_t replicated_count = history_.get_catalog().replicated_properties.size();
   add_gauge("replicated_indexes", "Indexes that every storage node holds.", replicated_count);
   add_gauge("local_indexes", "Indexes whose property costs a query a round to the node's owner.",

@@ -368,8 +368,6 @@ void write_view_metrics(const ClusterFollower& follower, const FreshnessMonitor&
          {"state",
           replica.state == ReplicaState::kServing ? "lagging" : get_state_name(replica.state)}});
   }
-  writer.add_gauge("streams", "All streams; at most 100 have series of their own.",
-                   timeline.get_streams().size());
   for (const auto* entry : select_main_streams(timeline)) {
     const auto& [name, history] = *entry;
     if (name.starts_with(kRestoreStreamPrefix)) continue;

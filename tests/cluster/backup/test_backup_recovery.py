@@ -143,7 +143,10 @@ def test_request_that_no_sequencer_has_is_not_applied_again(
     run_recovery([old_sequencer, *list_directories(cluster, "storage")], tmp_path / "backup")
     client = restore_backup(start_cluster, tmp_path / "backup")
     assert client.send_request("GET", "/v1/query-sets/s").body == query_set
-    assert "may have applied" in client.send_request("POST", "/v1/queries", request).body["error"]["message"]
+    assert (
+        "may have applied"
+        in client.send_request("POST", "/v1/queries", request).body["error"]["message"]
+    )
     assert client.get_stream("epochgraph-requests")["accepted_seq"] == 1
 
 

@@ -94,6 +94,7 @@ def test_retry_on_another_gateway_is_applied_once(cluster: Cluster, client: Clie
     forged = make_checkout(card, "other-device", request_id=checkout["request_id"])
     assert post_queries(other_client, **forged).error_code == "SEQUENCE_CONFLICT"
     assert client.get_stream(REQUEST_STREAM)["accepted_seq"] == first.body["acknowledged_seq"]
+    wait_until(lambda: any(client.fetch_metric("sequencer_request_ids")), "remembered id")
 
 
 @pytest.mark.parametrize(
