@@ -293,7 +293,7 @@ def open_cluster(options, directory):
         arguments = ["--partitions", options.partitions, "--storage-nodes", options.storage_nodes]
         arguments += ["--gateways", options.gateways] if options.gateways else []
         cluster.generate_cluster(
-            options.storage_nodes, options.replicas, arguments + options.cluster_args
+            options.storage_nodes, options.replicas, arguments + options.cluster_args, options.sites
         )
         return cluster
     cluster.create_cluster(

@@ -119,10 +119,15 @@ class LocalCluster(Cluster):
             *("--base-port", find_free_ports(port_count), *extra_arguments),
         )
 
-    def generate_cluster(self, host_count: int, replica_count: int, arguments: list) -> None:
+    def generate_cluster(
+        self, host_count: int, replica_count: int, arguments: list, has_sites: bool = False
+    ) -> None:
         """Starts the cluster that `config generate` plans for hosts with loopback addresses."""
         zone_count = max(ZONE_COUNT, replica_count)
-        hosts = [f"{FIRST_HOST + index} zone-{index % zone_count}\n" for index in range(host_count)]
+        group = "site=site" if has_sites else "zone"
+        hosts = [
+            f"{FIRST_HOST + index} {group}-{index % zone_count}\n" for index in range(host_count)
+        ]
         command = [self.program, "config", "generate", "--hosts", "/dev/stdin"]
         command += ["--out", self.directory, "--replicas", replica_count, *arguments]
         run_command(command, input="".join(hosts))

@@ -142,6 +142,7 @@ def add_cluster_options(group):
     add("--partitions", type=parse_positive_integer, default=60, help="(default: 60)")
     add("--replicas", type=parse_positive_integer, default=3, help="(default: 3)")
     add("--storage-nodes", type=parse_positive_integer, help="(default: 6, in three zones)")
+    add("--sites", action="store_true", help="three sites, without a delay, instead of zones")
     add("--gateways", type=parse_positive_integer, help="(default: that of `config generate`)")
     add(
         "--development-cluster",

@@ -1,7 +1,8 @@
 // The status and the metrics of SequencerMember.
 #include "rpc/metadata/unconfirmed_time.h"
 #include "sequencer/log/vote_shortage.h"
-#include "sequencer/membership/replica_mover.h"
+#include "sequencer/membership/move_diagnosis.h"
+#include "sequencer/membership/site_rules.h"
 #include "sequencer/sequencer_member.h"
 
 namespace epochgraph {
@@ -26,8 +27,10 @@ ClusterStatusReply SequencerMember::make_status() const {
                       partition, epoch));
     }
     std::ranges::move(
-        describe_waiting_moves(history_.get_catalog().topology, progress_, settings_, now),
+        describe_moves(history_.get_catalog().topology, progress_, leader_->get_outages(), now),
         std::back_inserter(status.clock_problems));
+    std::ranges::move(describe_site_violations(history_.get_catalog().topology),
+                      std::back_inserter(status.clock_problems));
   }
   if (const auto blocked = raft_.is_leader() ? raft_.get_replicator().list_blocked_followers()
                                              : std::vector<ServerId>();
@@ -139,6 +142,19 @@ void SequencerMember::collect_metrics(MetricSamples& samples) const {
   add_gauge("down_replicas", "Replicas that do not report.", count_replicas(ReplicaState::kDown));
   add_gauge("recovering_replicas", "Replicas that are catching up.",
             count_replicas(ReplicaState::kRecovering));
+  const Topology& topology = history_.get_catalog().topology;
+  const Outages outages = leader_ ? leader_->get_outages() : Outages();
+  std::size_t lost_count = 0;
+  for (const ServerId server : outages.lost_servers)
+    lost_count += topology.get_hosted_partitions(server).size();
+  add_gauge("lost_replicas", "Replicas that have been down for rebuild_delay_ms, on the leader.",
+            lost_count);
+  add_gauge("moving_replicas", "Replicas that are being rebuilt or moved.",
+            std::ranges::count_if(topology.partitions, [](const auto& placement) {
+              return !placement.learners.empty();
+            }));
+  add_gauge("is_rebuild_deferred", "1 on the leader while a wide outage defers rebuilds.",
+            !outages.wide_outage.empty());
   add_gauge("subscriptions", "Storage subscriptions at this member.",
             slice_feed_.get_subscription_count());
   add_gauge("streams", "Streams with a position.", history_.get_state().streams.get_size());

@@ -8,6 +8,7 @@
 #include "sequencer/sequencer.h"
 #include "sequencer/test_peers.h"
 #include "simulator/simulator.h"
+#include "simulator/site_layout.h"
 
 namespace epochgraph {
 
@@ -34,7 +35,7 @@ class TestCluster {
   explicit TestCluster(const ClusterShape& shape = {}, SequencerSettings initial_settings = {},
                        std::uint64_t seed = 1,
                        ClusterVersion cluster_version = kNewestClusterVersion,
-                       std::uint32_t sequencer_domain_count = 0)
+                       std::uint32_t sequencer_domain_count = 0, bool has_sites = false)
       : simulator(seed), settings(initial_settings) {
     spdlog::set_level(spdlog::level::off);
     settings.segment_bytes = 16 << 10;
@@ -45,6 +46,7 @@ class TestCluster {
       if (server.is_sequencer && sequencer_domain_count != 0)
         server.failure_domain = fmt::format("zone-{}", server.id.value % sequencer_domain_count);
     }
+    if (has_sites) assign_sites(with_schema.topology);
     catalog = std::make_shared<const Catalog>(std::move(with_schema));
     for (const ServerDescriptor& server : catalog->topology.servers) add_machine(server, true);
   }

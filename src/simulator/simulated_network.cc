@@ -153,9 +153,10 @@ void SimulatedNetwork::transmit_message(Route route, Message message) {
     return;
   }
   const Duration now = scheduler_.get_elapsed_time();
-  link.last_delivery_time =
-      std::max(link.last_delivery_time,
-               now + random_.draw_duration(conditions.min_latency, conditions.max_latency));
+  const Duration link_delay = get_link_delay ? get_link_delay(route.first, route.second) : 0ns;
+  link.last_delivery_time = std::max(
+      link.last_delivery_time,
+      now + link_delay + random_.draw_duration(conditions.min_latency, conditions.max_latency));
   Duration delay = link.last_delivery_time - now;
   if (is_remote && random_.draw_bool(conditions.reorder_probability)) {
     delay += random_.draw_duration(0ns, conditions.max_reorder_delay);

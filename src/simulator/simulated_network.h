@@ -64,6 +64,8 @@ class SimulatedNetwork {
   void reset_connections(ServerId id);
 
   NetworkConditions conditions;
+  // If set, its result is added to the latency of each message.
+  std::function<Duration(ServerId sender, ServerId receiver)> get_link_delay;
   // What each server measures. It has no effect on messages.
   std::map<ServerId, PacketLoss> reported_packet_loss;
   // If set, sees each sent message, and returns false to drop it.

@@ -32,6 +32,9 @@ Status HostingCatalog::load_file() {
   is_file_corrupt_ = false;
   has_loaded_file_ = true;
   stored_ = format::convert_fields<KnownTopology>(*stored);
+  // The file has no sites.
+  for (ServerDescriptor& server : stored_.topology.servers)
+    server.site = context_.initial_catalog->topology.get_site(server.id);
   derive_from_topology();
   // The stored sequencers may all have been replaced while this server was down.
   for (const ServerId member : context_.initial_catalog->topology.get_sequencers()) {
@@ -115,7 +118,21 @@ void HostingCatalog::derive_from_topology() {
                                     replicas.begin());
   }
   amplification_ = estimate_amplification(stored_.topology, context_.server_id);
-  preferred_sequencer_ = sequencers_[rank % sequencers_.size()];
+  // An epoch then crosses to each site once per sequencer, and not once per storage server.
+  std::vector<ServerId> local_sequencers = sequencers_;
+  std::erase_if(local_sequencers, [&](ServerId member) {
+    return stored_.topology.get_site(member) != stored_.topology.get_site(context_.server_id);
+  });
+  const std::vector<ServerId>& candidates =
+      local_sequencers.empty() ? sequencers_ : local_sequencers;
+  if (candidates.size() < sequencers_.size()) {
+    rank = static_cast<std::size_t>(
+        std::ranges::count_if(stored_.topology.servers, [&](const ServerDescriptor& server) {
+          return server.is_storage && server.id < context_.server_id &&
+                 server.site == stored_.topology.get_site(context_.server_id);
+        }));
+  }
+  preferred_sequencer_ = candidates[rank % candidates.size()];
 }
 
 void HostingCatalog::publish_addresses() {

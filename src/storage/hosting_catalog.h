@@ -34,7 +34,8 @@ class HostingCatalog {
   bool has_peer(PartitionId partition) const;
   // The other replicas of `partition`.
   std::vector<ServerId> get_peers(PartitionId partition) const;
-  // Different for the replicas of one partition, and evenly spread over the servers.
+  // In this server's site, if that has one. Different for the replicas of one partition, and evenly
+  // spread over the servers.
   ServerId get_preferred_sequencer() const { return preferred_sequencer_; }
   const LogAmplification& get_amplification() const { return amplification_; }
 

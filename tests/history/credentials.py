@@ -28,6 +28,7 @@ class SecurableCluster(Cluster):
 
     ca_path = None
     tokens = {}
+    host_list = "127.0.0.1 a\n127.0.0.2 b\n127.0.0.3 c\n"
 
     def enable_security(self) -> None:
         """Takes effect when the nodes start."""
@@ -37,9 +38,9 @@ class SecurableCluster(Cluster):
         config_path.write_text(config_path.read_text().replace(header, header + "".join(keys)))
 
     def generate_credentials(self, *flags) -> None:
-        """Runs `config generate` for three hosts, with further `flags`."""
+        """Runs `config generate` for `host_list`, with further `flags`."""
         directory, hosts_path = self.directory / "credentials", self.directory / "hosts"
-        hosts_path.write_text("127.0.0.1 a\n127.0.0.2 b\n127.0.0.3 c\n")
+        hosts_path.write_text(self.host_list)
         run_command("config", "generate", "--hosts", hosts_path, "--out", directory, *flags)
         self.ca_path = directory / "clients/ca.crt"
         self.token_path = directory / "nodes/tokens"

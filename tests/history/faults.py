@@ -16,12 +16,13 @@ import subprocess
 import time
 import tomllib
 from pathlib import Path
-from typing import Optional
+from typing import Iterator, Optional
 
 from harness.client import wait_until
 from harness.cluster import BINARY, is_process_running, run_command
 from history.clocks import NodeClocks
 from history.credentials import SecurableCluster, replace_file
+from history.delayed_links import delay_packets
 from history.disks import clear_directory, corrupt_file
 from history.links import add_table, apply_action, limit_rate
 from history.recorder import Recorder
@@ -67,6 +68,7 @@ class FaultInjector:
         self.ports = {row[0]: row[2].split(":")[1] for row in rows}
         tables = tomllib.loads(self.config_path.read_text())["nodes"]
         self.failure_domains = {table["id"]: table["failure_domain"] for table in tables}
+        self.sites = {table["id"]: table.get("site", "") for table in tables}
 
     def list_hosts(self) -> list[list[str]]:
         """Returns the node ids of each failure domain."""
@@ -74,6 +76,15 @@ class FaultInjector:
             [node_id for node_id in self.nodes if self.failure_domains[node_id] == domain]
             for domain in sorted({self.failure_domains[node_id] for node_id in self.nodes})
         ]
+
+    def list_site_ids(self, site: str) -> list[str]:
+        return [node_id for node_id in self.nodes if self.sites[node_id] == site]
+
+    def delay_links_between_sites(self, round_trip_s: float) -> None:
+        """The delay lasts until the cluster stops."""
+        groups = map(self.list_site_ids, set(self.sites.values()))
+        matches = [match for node_ids in groups for match in self.match_packets(node_ids)]
+        self.stack.enter_context(delay_packets(matches, round_trip_s / 2))
 
     def get_gateway_urls(self) -> str:
         scheme = "https" if self.cluster.ca_path else "http"
@@ -254,10 +265,16 @@ class FaultInjector:
                 matches.append(f"ct mark {{ {marks} }} tcp {field} {{ {ports} }}")
         return matches
 
-    def cut_off_nodes(self, node_ids: list[str], duration_s: float) -> None:
+    @contextlib.contextmanager
+    def disconnect_nodes(self, node_ids: list[str]) -> Iterator[None]:
         """Drops the packets between these nodes and the others. Clients reach all of them."""
         with apply_action(f"cut_{node_ids[0]}", "input", self.match_packets(node_ids), "drop"):
-            self.hold_state("cut_off", node_ids, duration_s)
+            with self.record_fault("cut_off", node_ids):
+                yield
+
+    def cut_off_nodes(self, node_ids: list[str], duration_s: float) -> None:
+        with self.disconnect_nodes(node_ids):
+            time.sleep(duration_s)
 
     def drop_packets(self, node_ids: list[str], duration_s: float, percent: int = 10) -> None:
         action = f"numgen random mod 100 < {percent} drop"

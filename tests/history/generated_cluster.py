@@ -27,3 +27,9 @@ class GeneratedCluster(SecurableCluster):
                 run_command("init", "--config", config_path, *flags)
             self.start_node(node["id"])
         return self
+
+
+class ThreeSiteCluster(GeneratedCluster):
+    """Two hosts at each site, each with a sequencer."""
+
+    host_list = "".join(f"127.0.0.{index + 1} site={site}\n" for index, site in enumerate("aabbcc"))

@@ -22,7 +22,7 @@ from history.clocks import NodeClocks
 from history.credentials import SecurableCluster
 from history.disks import DISK_TYPES, Ext4Disk
 from history.faults import FaultInjector
-from history.generated_cluster import GeneratedCluster
+from history.generated_cluster import GeneratedCluster, ThreeSiteCluster
 from history.index import History
 from history.recorder import Connection, Recorder, load_history
 from history.scenarios import SCENARIOS, ScenarioRunner
@@ -32,6 +32,7 @@ Kafka = MockKafka | KafkaCluster
 
 DRIVER_PYTHON = REPOSITORY / "build/python-driver/bin/python"
 UNSHARE = ["unshare", "--net", "--mount"]
+SITE_ROUND_TRIP_S = 0.03
 SETTINGS = {
     "retention_ms": workload.RETENTION_MS,
     "hub_split_degree": 12,
@@ -59,6 +60,9 @@ def parse_arguments() -> argparse.Namespace:
         help="as `config generate` plans three hosts; implies --colocate-gateways and --tls",
     )
     parser.add_argument(
+        "--sites", action="store_true", help="like --generated-layout, at three sites 30 ms apart"
+    )
+    parser.add_argument(
         "--recreate", action="store_true", help="begin with a restore into a re-created cluster"
     )
     parser.add_argument("--file-system", choices=DISK_TYPES, default="tmpfs", help="of each node")
@@ -74,6 +78,7 @@ def parse_arguments() -> argparse.Namespace:
     parser.add_argument("--skip-timing", action="store_true", help="for a slow or busy machine")
     parser.add_argument("--check-only", action="store_true", help="check an existing history")
     arguments = parser.parse_args()
+    arguments.generated_layout |= arguments.sites
     if arguments.generated_layout:
         arguments.colocate_gateways = arguments.tls = True
     if arguments.recreate and arguments.tls:
@@ -167,6 +172,11 @@ def select_scenarios(arguments: argparse.Namespace, injector: FaultInjector) -> 
         missing_options[name] = not injector.is_isolated and "root"
     missing_options["paused_partition"] = arguments.colocate_gateways and "separate gateways"
     missing_options["host_faults"] = not arguments.generated_layout and "--generated-layout"
+    missing_options["site_loss"] = not (arguments.sites and injector.is_isolated) and "--sites"
+    has_delay = any(item.startswith("rebuild_delay_ms=") for item in arguments.set)
+    missing_options["self_repair"] = (
+        not (arguments.sites and has_delay) and "--sites and --set rebuild_delay_ms=N"
+    )
     scenarios = arguments.scenarios.split(",")
     for name in sorted(set(filter(missing_options.get, scenarios))):
         print(f"SKIPPED: the scenario {name} needs {missing_options[name]}.")
@@ -188,7 +198,8 @@ def start_cluster(
     directory = recorder.directory.parent / ("restored" if is_restored else "")
     partition_count = 4 if is_restored else 6
     if arguments.generated_layout:
-        cluster = GeneratedCluster(directory / "cluster", settings, partitions=partition_count)
+        cluster_type = ThreeSiteCluster if arguments.sites else GeneratedCluster
+        cluster = cluster_type(directory / "cluster", settings, partitions=partition_count)
     else:
         cluster = SecurableCluster(
             directory / "cluster", settings, partitions=partition_count, gateways=3, **shape
@@ -207,6 +218,8 @@ def start_cluster(
     injector = FaultInjector(cluster, recorder, disk_type, clocks, stack)
     for node_id in injector.nodes:
         injector.isolate_node(node_id)
+    if arguments.sites and is_isolated:
+        injector.delay_links_between_sites(SITE_ROUND_TRIP_S)
     for node_id in injector.nodes:
         injector.start_node(node_id)
     cluster.wait_until_healthy()

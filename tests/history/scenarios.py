@@ -22,6 +22,7 @@ from history.disks import Ext4Disk
 from history.faults import FaultInjector
 from history.growth import GrowthClient
 from history.recreation import start_survivor
+from history.sites import cut_off_leader_site, lose_and_return_host
 
 SCENARIOS = ["overlap", "paused_partition", "minority", "overlap", "restart_all"] + 3 * ["overlap"]
 SCENARIOS += ["rolling_restart", "restart_without_partition", "query_overload", "healthy"]
@@ -29,6 +30,7 @@ SCENARIOS += ["corruption", "wrong_clocks", "power_loss", "token_rotation", "sec
 SCENARIOS += ["replace_storage", "replace_sequencer", "replace_gateway", "rebalance"]
 SCENARIOS += ["memory_limit", "disk_limit", "full_disks", "slow_links", "packet_loss"]
 SCENARIOS += ["brief_clock_steps", "broker_restart", "host_faults", "survivors"]
+SCENARIOS += ["site_loss", "self_repair"]
 OVERLOAD_CLIENT_COUNT = 4
 CLOCK_OFFSETS_S = [-315_000_000, -172_800, -3, 3, 172_800, 315_000_000]
 # A gateway rereads the token file every second.
@@ -145,6 +147,13 @@ class ScenarioRunner:
             time.sleep(3)
         for node_id in stopped_ids:
             injector.start_node(node_id)
+
+    def run_site_loss(self) -> None:
+        cut_off_leader_site(self.injector)
+
+    def run_self_repair(self) -> None:
+        with self.change_membership("self_repair"):
+            lose_and_return_host(self.injector, self.generator.choice(self.injector.list_hosts()))
 
     def run_survivors(self) -> None:
         for node_id in self.choose_one_node_per_role():

@@ -63,6 +63,10 @@ void FaultInjector::start_faults(std::string_view required_kind) {
                            return random_.draw_bool(0.35) || kind.name == required_kind;
                          });
   }
+  if (cluster_.get_settings().site_round_trip != Duration()) {
+    enabled_kinds_.push_back({"isolate_site", &FaultInjector::isolate_site});
+    enabled_kinds_.push_back({"cut_site_power", &FaultInjector::cut_site_power});
+  }
   mean_interval_ = random_.draw_duration(200ms, 1500ms);
   is_active_ = true;
   inject_next_fault();
@@ -484,7 +488,9 @@ bool FaultInjector::replace_server() {
   // With a member lost for good, a restart of another could stall a group of three.
   const bool is_lost = server.is_storage && random_.draw_bool();
   if (is_lost) cluster_.destroy_server(old_id);
-  submit_until_done(AddServer{server}, [=, this] {
+  AddServer addition{server};
+  if (!server.site.empty()) addition.site.value = server.site;
+  submit_until_done(addition, [=, this] {
     submit_until_done(DrainServer{old_id}, [=, this] {
       submit_until_done(RemoveServer{old_id}, [=, this] {
         if (!is_lost) cluster_.destroy_server(old_id);

@@ -81,6 +81,11 @@ class FaultInjector {
   bool forget_acknowledged_writes();
   bool replace_server();
 
+  // site_faults.cc
+  std::vector<ServerId> draw_site();
+  bool isolate_site();
+  bool cut_site_power();
+
   // resource_faults.cc
   std::vector<ServerId> draw_one_or_all_servers();
   bool limit_bandwidth();

@@ -3,6 +3,7 @@
 #include <spdlog/sinks/base_sink.h>
 #include <spdlog/spdlog.h>
 
+#include "base/hash.h"
 #include "graph/adjacency/address_width.h"
 #include "io/thread_scheduling.h"
 #include "resources/memory_budget.h"
@@ -12,6 +13,7 @@
 #include "tests/simulation/hub_workload.h"
 #include "tests/simulation/kafka/source_operator.h"
 #include "tests/simulation/kafka/topic_workload.h"
+#include "tests/simulation/placement_checker.h"
 #include "tests/simulation/schema_workload.h"
 
 namespace epochgraph::simulation {
@@ -89,6 +91,22 @@ ScenarioFeatures draw_features(const ScenarioOptions& options) {
           .has_all = has_all};
 }
 
+// Uses its own generator, like draw_features.
+ClusterSettings draw_placement_settings(ClusterSettings settings, std::uint64_t seed) {
+  Random random(mix_bits(seed + 1));
+  if (random.draw_bool(0.3)) settings.sequencer.rebuild_delay_ms = random.draw_integer(100, 2000);
+  if (random.draw_bool(0.15)) {
+    settings.site_round_trip = 30ms;
+    settings.initial_version = kNewestClusterVersion;
+  }
+  return settings;
+}
+
+ClusterShape adapt_shape_to_sites(ClusterShape shape, const ClusterSettings& settings) {
+  if (settings.site_round_trip != Duration()) shape.storage_count = shape.storage_count > 3 ? 6 : 3;
+  return shape;
+}
+
 // A run that has reached all of these counts as "combined_runs".
 constexpr auto kCombinedCounts = std::to_array<const char*>(
     {"bulk_loads", "merged_upserts", "suppressed_upserts", "conditions_met", "conditions_failed",
@@ -102,9 +120,13 @@ class Scenario {
       : options_(options),
         simulator_(simulator),
         origin_(origin),
-        settings_(origin != nullptr ? origin->settings_ : draw_settings(simulator.random)),
-        shape_(draw_shape(simulator.random, options.seed,
-                          origin != nullptr ? origin->shape_.partition_count : 0)),
+        settings_(origin != nullptr
+                      ? origin->settings_
+                      : draw_placement_settings(draw_settings(simulator.random), options.seed)),
+        shape_(
+            adapt_shape_to_sites(draw_shape(simulator.random, options.seed,
+                                            origin != nullptr ? origin->shape_.partition_count : 0),
+                                 settings_)),
         history_(simulator.random.draw_integer(1, 2), settings_.sequencer.retention_ms * 1ms,
                  features_.data, features_.has_source ? kMaxTopicPartitionCount : 0),
         cluster_(simulator, history_, shape_, settings_),
@@ -123,6 +145,7 @@ class Scenario {
       run_restore_phases();
     } else if (prepare_cluster()) {
       workload_.start_clients();
+      placement_checker_.start_checks();
       if (features_.has_source) start_source();
       if (features_.has_restore) backups_.start_backups(kFaultPhase);
       if (features_.has_hub_proposals) hubs_.start_proposals();
@@ -342,6 +365,7 @@ class Scenario {
   HubWorkload hubs_{simulator_, cluster_};
   SchemaWorkload schema_changes_{simulator_, cluster_, history_};
   CoverageCounts counts_;
+  PlacementChecker placement_checker_{simulator_, cluster_, history_, counts_};
   SimulatedTopic topic_;
   GatewayApis apis_{simulator_, cluster_, topic_};
   TopicWorkload producer_{simulator_, cluster_, history_, topic_, counts_};

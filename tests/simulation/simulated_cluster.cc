@@ -6,6 +6,7 @@
 #include "rpc/status_messages.h"
 #include "rpc/uptime_messages.h"
 #include "rpc/version_messages.h"
+#include "simulator/site_layout.h"
 
 namespace epochgraph::simulation {
 
@@ -51,6 +52,14 @@ SimulatedCluster::SimulatedCluster(Simulator& simulator, History& history,
       servers[index].failure_domain = servers[index - 3].failure_domain;
     topology_ = catalog.topology;
   }
+  if (settings_.site_round_trip != Duration()) {
+    assign_sites(catalog.topology);
+    topology_ = catalog.topology;
+    simulator_.network.get_link_delay = [this](ServerId sender, ServerId receiver) {
+      const bool is_local = topology_.get_site(sender) == topology_.get_site(receiver);
+      return is_local ? Duration() : settings_.site_round_trip / 2;
+    };
+  }
   catalog_ = std::make_shared<const Catalog>(std::move(catalog));
   for (const ServerDescriptor& descriptor : get_topology().servers) {
     SimulatedServer& server = simulator_.add_server(descriptor.id, catalog_);
@@ -64,6 +73,7 @@ SimulatedCluster::SimulatedCluster(Simulator& simulator, History& history,
 }
 
 SimulatedCluster::~SimulatedCluster() {
+  simulator_.network.get_link_delay = nullptr;
   for (const ServerDescriptor& server : get_topology().servers) {
     simulator_.get_server(server.id).kill_process();
   }

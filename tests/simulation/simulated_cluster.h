@@ -23,6 +23,7 @@ struct ClusterSettings {
   bool has_paired_sequencers = false;
   std::int64_t max_worker_count = 0;        // Each process draws its own count.
   std::uint64_t link_bytes_per_second = 0;  // Of every server, also after the faults. 0: unlimited.
+  Duration site_round_trip{};  // If not 0, the servers are at three sites; see assign_sites.
 };
 
 // Small, random limits, so that a short run trims logs, writes checkpoints and splits hubs.

@@ -21,6 +21,7 @@ enum class ViolationKind : std::uint8_t {
   kUnexpectedStop,
   kLongTask,
   kLeakedReservation,
+  kUnsafePlacement,
   kNoProgress,
 };
 

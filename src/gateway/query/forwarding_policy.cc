@@ -41,7 +41,8 @@ void ForwardingPolicy::update_servers(std::uint32_t partition_count, MonotonicTi
   std::map<ServerId, int> partition_counts;
   for (PartitionId id; id.value < partition_count && servers.size() <= kMaxServerCount; ++id) {
     const auto server = selector_.select_replica(id, [](ServerId) { return true; });
-    if (server && ++partition_counts[*server] == 1) servers.push_back(*server);
+    if (server && !selector_.is_remote(*server) && ++partition_counts[*server] == 1)
+      servers.push_back(*server);
   }
   // A server that is avoided for most of its partitions comes after its substitute.
   std::ranges::stable_sort(servers, std::greater(),

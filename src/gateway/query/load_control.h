@@ -18,14 +18,17 @@ class HedgePolicy {
       : min_delay_(std::chrono::milliseconds(settings.min_hedge_delay_ms)),
         tokens_per_read_(static_cast<double>(settings.hedge_budget_percent) / 100) {}
 
-  Duration get_delay() const {
-    return std::max(min_delay_, Duration(static_cast<std::int64_t>(2 * percentile_ns_)));
+  // Replicas in other sites have their own percentile.
+  Duration get_delay(bool is_remote = false) const {
+    const double percentile_ns = is_remote ? remote_percentile_ns_ : percentile_ns_;
+    return std::max(min_delay_, Duration(static_cast<std::int64_t>(2 * percentile_ns)));
   }
 
-  void record_latency(Duration latency) {
+  void record_latency(Duration latency, bool is_remote = false) {
+    double& percentile_ns = is_remote ? remote_percentile_ns_ : percentile_ns_;
     // The two steps cancel out where 1 sample in 20 is above the estimate.
-    percentile_ns_ *= static_cast<double>(latency.count()) > percentile_ns_ ? 1.0095 : 0.9995;
-    percentile_ns_ = std::max(percentile_ns_, static_cast<double>(min_delay_.count()) / 4 + 1);
+    percentile_ns *= static_cast<double>(latency.count()) > percentile_ns ? 1.0095 : 0.9995;
+    percentile_ns = std::max(percentile_ns, static_cast<double>(min_delay_.count()) / 4 + 1);
     tokens_ = std::min(tokens_ + tokens_per_read_, kMaxTokens);
   }
 
@@ -41,6 +44,7 @@ class HedgePolicy {
   const Duration min_delay_;
   const double tokens_per_read_;
   double percentile_ns_ = 1e6;
+  double remote_percentile_ns_ = 30e6;
   double tokens_ = kMaxTokens;
 };
 

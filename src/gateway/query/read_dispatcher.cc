@@ -240,7 +240,7 @@ bool ReadDispatcher::send_attempt(std::uint64_t read_id, Read& read, MonotonicTi
               .was_deferred = attempt->was_deferred};
   ReadRequest request = make_request(read_id, read.parameters, read.payload, now);
   if (++read.send_count == 1 && read.parameters.priority == ReadPriority::kInteractive &&
-      read.parameters.epoch <= closed_epoch_) {
+      read.parameters.epoch <= closed_epoch_ && !selector_.is_remote(*server)) {
     request.forwarding =
         forwarding_policy_.plan_forwarding(placement_catalog_->get_partition_count(), now);
   }
@@ -280,7 +280,8 @@ void ReadDispatcher::handle_reply(ServerId sender, ReadReply& reply) {
   Read* read = reads_.find_object(reply.request_id);
   if (read == nullptr) {
     if (SlotPool<Read>::is_unused_id(reply.request_id) && reply.status == ReadStatus::kOk) {
-      selector_.complete_trial(sender, reply.request_id, hedge_policy_.get_delay(), now);
+      selector_.complete_trial(sender, reply.request_id, hedge_policy_.get_delay(),
+                               hedge_policy_.get_delay(/*is_remote=*/true), now);
     }
     return;
   }
@@ -301,9 +302,10 @@ void ReadDispatcher::handle_reply(ServerId sender, ReadReply& reply) {
   }
   if (attempt->state != AttemptState::kDeferred && !read->is_stalled &&
       read->parameters.priority == ReadPriority::kInteractive) {
-    hedge_policy_.record_latency(now - attempt->send_time);
+    hedge_policy_.record_latency(now - attempt->send_time, selector_.is_remote(sender));
     forwarding_policy_.record_latency(sender, now - attempt->send_time, now);
   }
+  if (selector_.is_remote(sender)) avoid_overtaken_replicas(*read, now);
   *attempt = read->attempts.back();
   read->attempts.pop_back();
   if (!reply.branches.empty()) return handle_tree_reply(*read, reply, now);
@@ -326,7 +328,9 @@ void ReadDispatcher::check_tree(std::uint64_t read_id, Read& read, MonotonicTime
   if (poll_time_ - *read.tree_watch_time < hedge_policy_.get_delay()) return;
   forwarding_policy_.record_tree(false, now);
   for (const ServerId server : read.tree.list_awaited_servers()) {
-    if (servers_[server].activity_time < *read.tree_watch_time) avoid_silent_server(server, now);
+    // With sites, the direct read that follows decides; see avoid_overtaken_replicas.
+    if (servers_[server].activity_time < *read.tree_watch_time && !selector_.has_remote_servers())
+      avoid_silent_server(server, now);
   }
   complete_read(read_id, read, read.tree.merge_replies(), now);
 }
@@ -487,8 +491,8 @@ bool ReadDispatcher::check_attempt(const Read& read, Attempt& attempt, Monotonic
   const bool is_deferred = attempt.state == AttemptState::kDeferred;
   if (attempt.state != AttemptState::kSent && !is_deferred) return false;
   const bool is_background = read.parameters.priority == ReadPriority::kBackground;
-  const Duration hedge_delay =
-      hedge_policy_.get_delay() + (is_background ? kBackgroundHedgeDelay : 0ms);
+  const Duration hedge_delay = hedge_policy_.get_delay(selector_.is_remote(attempt.server)) +
+                               (is_background ? kBackgroundHedgeDelay : 0ms);
   // Time during which this process was busy or descheduled says nothing about the replica.
   if (!attempt.watch_time) attempt.watch_time = now;
   if (poll_time_ - *attempt.watch_time < hedge_delay) return true;
@@ -511,6 +515,7 @@ bool ReadDispatcher::check_attempt(const Read& read, Attempt& attempt, Monotonic
   // A repetition of a read whose reply is on its way runs again, so the delay grows with the wait.
   attempt.retry_time = now + std::max({kResendDelay, kUnbudgetedDelayFactor * hedge_delay,
                                        (now - *read.watch_time) / kResendDelayDivisor});
+  if (selector_.has_remote_substitute(read.parameters.partition, attempt.server)) return false;
   if (silence >= hedge_delay) {
     avoid_silent_server(attempt.server, now);
   } else {
@@ -521,6 +526,17 @@ bool ReadDispatcher::check_attempt(const Read& read, Attempt& attempt, Monotonic
 
 bool ReadDispatcher::is_receiving_reply(ServerId server, MonotonicTime since) const {
   return context_.messenger.is_receiving<ReadReply>(server, since);
+}
+
+void ReadDispatcher::avoid_overtaken_replicas(const Read& read, MonotonicTime now) {
+  for (const Attempt& attempt : read.attempts) {
+    if (attempt.state != AttemptState::kOverdue || selector_.is_remote(attempt.server)) continue;
+    if (servers_[attempt.server].activity_time <= attempt.send_time + hedge_policy_.get_delay()) {
+      avoid_silent_server(attempt.server, now);
+    } else {
+      selector_.avoid_replica(read.parameters.partition, attempt.server, now);
+    }
+  }
 }
 
 void ReadDispatcher::avoid_silent_server(ServerId server, MonotonicTime now) {

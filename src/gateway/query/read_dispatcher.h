@@ -154,6 +154,9 @@ class ReadDispatcher {
   // Returns whether the attempt is still expected to be answered soon.
   bool check_attempt(const Read& read, Attempt& attempt, MonotonicTime now);
   bool is_receiving_reply(ServerId server, MonotonicTime since) const;
+  // Call when another site has answered `read`. A late replica of this site is avoided only then,
+  // since it is usually still faster than its substitute.
+  void avoid_overtaken_replicas(const Read& read, MonotonicTime now);
   void avoid_silent_server(ServerId server, MonotonicTime now);
   void fail_read(std::uint64_t read_id, Read& read, Error error);
   void release_read(std::uint64_t read_id, Read& read);

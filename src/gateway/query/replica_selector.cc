@@ -17,9 +17,14 @@ void ReplicaSelector::set_placement(const Topology& topology) {
     if (replica.server == own_server_) return 0;
     const ServerDescriptor* server = topology.find_server(replica.server);
     if (own_descriptor == nullptr || server == nullptr) return 2;
-    if (server->site != own_descriptor->site) return 3;
+    if (is_remote(replica.server)) return 3;
     return server->failure_domain == own_descriptor->failure_domain ? 1 : 2;
   };
+  remote_servers_.clear();
+  for (const ServerDescriptor& server : topology.servers) {
+    if (own_descriptor != nullptr && server.site != own_descriptor->site)
+      remote_servers_.insert(server.id);
+  }
   partitions_.resize(partitions.size());
   avoided_count_ = 0;
   for (std::size_t index = 0; index < partitions.size(); ++index) {
@@ -56,9 +61,15 @@ std::optional<ServerId> ReplicaSelector::select_replica(
     return std::tuple(replica.is_impaired, replica.is_avoided, replica.failure_time);
   };
   const Replica* best = nullptr;
+  // The sequencers' report alone sends no read to another site: after an election, the new leader
+  // has old reports of healthy replicas, and still counts those of a lost site as serving.
+  std::optional<ServerId> suspect_replica;
   for (const Replica& replica : partitions_[partition.value]) {
     if (!is_eligible(replica.server)) continue;
-    if (!replica.is_avoided && !replica.is_impaired) return replica.server;
+    if (!replica.is_avoided && !replica.is_impaired)
+      return suspect_replica && is_remote(replica.server) ? suspect_replica : replica.server;
+    if (!replica.is_avoided && !suspect_replica && !is_remote(replica.server))
+      suspect_replica = replica.server;
     if (best == nullptr || get_rank(replica) < get_rank(*best)) best = &replica;
   }
   return best == nullptr ? std::nullopt : std::optional(best->server);
@@ -71,6 +82,13 @@ absl::InlinedVector<ServerId, 3> ReplicaSelector::list_healthy_replicas(
     if (!replica.is_avoided && !replica.is_impaired) servers.push_back(replica.server);
   }
   return servers;
+}
+
+bool ReplicaSelector::has_remote_substitute(PartitionId partition, ServerId server) const {
+  if (remote_servers_.empty() || is_remote(server)) return false;
+  const auto substitute =
+      select_replica(partition, [&](ServerId other) { return other != server; });
+  return substitute && is_remote(*substitute);
 }
 
 void ReplicaSelector::mark_avoided(Replica& replica, MonotonicTime now) {
@@ -109,11 +127,16 @@ std::optional<ServerId> ReplicaSelector::begin_trial(PartitionId partition,
   return std::nullopt;
 }
 
-void ReplicaSelector::complete_trial(ServerId server, std::uint64_t request_id,
-                                     Duration max_latency, MonotonicTime now) {
+void ReplicaSelector::complete_trial(ServerId server, std::uint64_t request_id, Duration delay,
+                                     Duration remote_delay, MonotonicTime now) {
   for (Replicas& replicas : partitions_) {
     for (Replica& replica : replicas) {
       if (replica.server != server || replica.trial_request_id != request_id) continue;
+      const PartitionId partition(static_cast<std::uint32_t>(&replicas - partitions_.data()));
+      const Duration max_latency = is_remote(server) ? remote_delay
+                                   : has_remote_substitute(partition, server)
+                                       ? std::max(delay, remote_delay / 4)
+                                       : delay;
       if (replica.is_avoided && now - replica.trial_time <= max_latency) {
         replica.is_avoided = false;
         --avoided_count_;

@@ -4,6 +4,7 @@
 // Choosing by latency gained nothing; see journal/design/hedging.md.
 #pragma once
 
+#include <absl/container/flat_hash_set.h>
 #include <absl/container/inlined_vector.h>
 #include <absl/functional/function_ref.h>
 
@@ -38,6 +39,14 @@ class ReplicaSelector {
   // Those that are neither avoided nor impaired.
   absl::InlinedVector<ServerId, 3> list_healthy_replicas(PartitionId partition) const;
 
+  bool has_remote_servers() const { return !remote_servers_.empty(); }
+  // Whether `server` is in another site.
+  bool is_remote(ServerId server) const {
+    return has_remote_servers() && remote_servers_.contains(server);
+  }
+  // Whether `server` is in this site, and the partition's reads would otherwise go to another one.
+  bool has_remote_substitute(PartitionId partition, ServerId server) const;
+
   void avoid_replica(PartitionId partition, ServerId server, MonotonicTime now);
   void avoid_server(ServerId server, MonotonicTime now);
   std::size_t get_avoided_count() const { return avoided_count_; }
@@ -46,9 +55,10 @@ class ReplicaSelector {
   // The caller sends that read with `request_id`.
   std::optional<ServerId> begin_trial(PartitionId partition, ServerId excluded_server,
                                       std::uint64_t request_id, MonotonicTime now);
-  // Records a successful trial, which ends an avoidance if it took at most `max_latency`.
-  void complete_trial(ServerId server, std::uint64_t request_id, Duration max_latency,
-                      MonotonicTime now);
+  // Records a successful trial, which ends an avoidance if it took at most the hedge delay of the
+  // server. A replica with a remote substitute may take about half of the round trip to that.
+  void complete_trial(ServerId server, std::uint64_t request_id, Duration delay,
+                      Duration remote_delay, MonotonicTime now);
 
  private:
   struct Replica {
@@ -67,6 +77,7 @@ class ReplicaSelector {
   const std::size_t gateway_index_;
   // The replicas of each partition, the preferred one first.
   std::vector<Replicas> partitions_;
+  absl::flat_hash_set<ServerId> remote_servers_;
   std::size_t avoided_count_ = 0;
 };
 

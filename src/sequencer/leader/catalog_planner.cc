@@ -65,6 +65,7 @@ void CatalogPlanner::plan_periodic_changes(MonotonicTime now) {
     return;
   }
   next_planning_time_ = now + kPlanningInterval;
+  outage_monitor_.update_outages(*tail_.catalog, progress, now);
   plan_window_budget();
   if (raft.can_change_voters()) {
     tail_.open.voters =
@@ -88,8 +89,8 @@ void CatalogPlanner::plan_periodic_changes(MonotonicTime now) {
   const bool defers_new_moves = !memory_checker_.check_spare_catalog_memory();
   if (!tail_.catalog->topology.is_rebalancing) rebalance_start_time_.reset();
   if (tail_.catalog->topology.is_rebalancing && !rebalance_start_time_) rebalance_start_time_ = now;
-  if (auto topology = plan_moves(tail_.catalog->topology, progress, settings, now, defers_new_moves,
-                                 now - rebalance_start_time_.value_or(now))) {
+  if (auto topology = plan_moves(tail_.catalog->topology, progress, settings, get_outages(), now,
+                                 defers_new_moves, now - rebalance_start_time_.value_or(now))) {
     tail_.edit_catalog().topology = std::move(*topology);
     return;
   }

@@ -7,6 +7,7 @@
 #include "sequencer/indexes/index_backfill.h"
 #include "sequencer/leader/catalog_memory_checker.h"
 #include "sequencer/leader/catalog_tuner.h"
+#include "sequencer/membership/outage_monitor.h"
 #include "sequencer/membership/version_poll.h"
 
 namespace epochgraph {
@@ -29,6 +30,7 @@ class CatalogPlanner : private LeaderDependencies {
   void handle_statistics(const ReplicaStatistics& statistics) {
     tuner_.record_statistics(statistics);
   }
+  const Outages& get_outages() const { return outage_monitor_.get_outages(); }
   // See CatalogTuner.
   void set_spare_memory(std::uint64_t byte_count) { tuner_.set_spare_memory(byte_count); }
 
@@ -52,6 +54,7 @@ class CatalogPlanner : private LeaderDependencies {
   CatalogTuner tuner_{context, settings};
   IndexBackfill backfill_{context};
   VersionPoll version_poll_{context};
+  OutageMonitor outage_monitor_{std::chrono::milliseconds(settings.rebuild_delay_ms)};
   std::optional<MonotonicTime> rebalance_start_time_;
   MonotonicTime next_planning_time_ = context.loop.get_time();
 };

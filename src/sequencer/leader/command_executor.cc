@@ -13,7 +13,7 @@
 #include "sequencer/membership/identity_records.h"
 #include "sequencer/membership/member_updates.h"
 #include "sequencer/membership/membership.h"
-#include "sequencer/membership/replica_mover.h"
+#include "sequencer/membership/move_diagnosis.h"
 
 namespace epochgraph {
 namespace {

@@ -37,6 +37,7 @@ class Leader : private LeaderDependencies {
   }
   // Receives the servers' other replies and statistics.
   CatalogPlanner& get_planner() { return planner_; }
+  const Outages& get_outages() const { return planner_.get_outages(); }
   // Call after each entry that the history applies.
   void handle_commit();
 

@@ -4,7 +4,7 @@
 
 #include "rpc/server_descriptor.h"
 #include "sequencer/membership/identity_records.h"
-#include "sequencer/membership/replica_mover.h"
+#include "sequencer/membership/move_diagnosis.h"
 #include "sequencer/membership/site_rules.h"
 
 namespace epochgraph {

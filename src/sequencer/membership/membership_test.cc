@@ -101,9 +101,10 @@ TEST(MembershipTest, RebuildsLostReplicasOnSpareAfterDelay) {
   cluster.run_for(4s);
   EXPECT_EQ(count_replicas(cluster, 20), 0U);
   cluster.run_for(4s);
-  // The one spare is full, and the other servers are not overloaded with the second replica.
+  // The spare takes the first replica, and the least loaded server of those that remain the second.
   EXPECT_EQ(count_replicas(cluster, 20), 1U);
-  EXPECT_EQ(count_replicas(cluster, 5) + count_replicas(cluster, 8), 1U);
+  EXPECT_EQ(count_replicas(cluster, 6), 2U);
+  EXPECT_EQ(count_replicas(cluster, 5) + count_replicas(cluster, 8), 0U);
 }
 
 TEST(MembershipTest, RebalancesUntilCountsAreEven) {

@@ -53,10 +53,11 @@ ReplicaSize compute_growth(const Topology& topology, const CapacityTable& capaci
 
 std::optional<std::string> describe_shortage(const Topology& topology,
                                              const ProgressTable& progress, PartitionId partition,
-                                             ServerId target, bool replaces_lost_replica) {
+                                             ServerId target, ReserveUse reserve_use) {
   const ResourceHeadroom* headroom = progress.get_capacities().find_headroom(target);
   const std::vector<PartitionId> hosted = topology.get_hosted_partitions(target);
-  if (headroom == nullptr || (replaces_lost_replica && hosted.empty())) return std::nullopt;
+  if (headroom == nullptr || (reserve_use == ReserveUse::kHalf && hosted.empty()))
+    return std::nullopt;
   const ReplicaSize growth =
       compute_growth(topology, progress.get_capacities(), partition, target, hosted);
   for (const Headroom& resource : {headroom->memory, headroom->disk}) {
@@ -64,17 +65,21 @@ std::optional<std::string> describe_shortage(const Topology& topology,
     const std::uint64_t needed_bytes = is_disk ? growth.checkpoint_bytes : growth.memory_bytes;
     std::uint64_t kept_bytes = resource.reserve_bytes;
     // The claims on the disk are never used.
-    if (replaces_lost_replica) {
-      kept_bytes = subtract_saturated(
-          kept_bytes,
-          (is_disk ? DiskSpace{resource.limit_bytes}.get_reserve_bytes() : kept_bytes) / 2);
+    const std::uint64_t half_bytes =
+        (is_disk ? DiskSpace{resource.limit_bytes}.get_reserve_bytes() : kept_bytes) / 2;
+    std::string_view share;
+    if (reserve_use == ReserveUse::kHalf) {
+      kept_bytes = subtract_saturated(kept_bytes, half_bytes);
+      share = "half of ";
+    } else if (reserve_use == ReserveUse::kKeepMargin) {
+      kept_bytes += half_bytes;
+      share = "1.5 times ";
     }
     const std::uint64_t room_bytes = subtract_saturated(resource.available_bytes, kept_bytes);
     if (resource.limit_bytes == 0 || needed_bytes <= room_bytes) continue;
     return fmt::format("{} needs {} MiB of {} for it, and has {} MiB above {}its reserve",
                        topology.find_server(target)->name, ((needed_bytes - 1) >> 20) + 1,
-                       is_disk ? "disk space" : "memory", room_bytes >> 20,
-                       replaces_lost_replica ? "half of " : "");
+                       is_disk ? "disk space" : "memory", room_bytes >> 20, share);
   }
   return std::nullopt;
 }

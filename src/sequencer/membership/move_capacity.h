@@ -8,11 +8,21 @@
 
 namespace epochgraph {
 
-// What `target` lacks for a replica of `partition`, if anything. The replica must fit above the
-// reserves. One that `replaces_lost_replica` may take half of them, which leaves room for deletes,
-// or all of a server without other replicas. A size or a limit that was never reported fits.
+// How a new replica treats its server's reserves of memory and disk space.
+enum class ReserveUse : std::uint8_t {
+  kNone,
+  // For a lost replica on a spare. The other half leaves room for deletes. A server without other
+  // replicas may be filled.
+  kHalf,
+  // For a lost replica on another server, whose own replicas must be able to grow: half a reserve
+  // stays free above the reserve.
+  kKeepMargin,
+};
+
+// What `target` lacks for a replica of `partition`, if anything. A size or a limit that was never
+// reported fits.
 std::optional<std::string> describe_shortage(const Topology& topology,
                                              const ProgressTable& progress, PartitionId partition,
-                                             ServerId target, bool replaces_lost_replica);
+                                             ServerId target, ReserveUse reserve_use);
 
 }  // namespace epochgraph

@@ -4,11 +4,11 @@
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
-#include <map>
 #include <set>
 #include <tuple>
 #include <utility>
 
+#include "sequencer/membership/load_table.h"
 #include "sequencer/membership/move_capacity.h"
 
 namespace epochgraph {
@@ -23,102 +23,14 @@ constexpr Duration kMaxReportAge = 1s;
 constexpr std::uint64_t kCopyStepBytes = std::uint64_t{16} << 20;
 constexpr int kUnlimited = std::numeric_limits<int>::max();
 
-// The replicas of each server, as they will be after the running moves.
-class LoadTable {
- public:
-  explicit LoadTable(const Topology& topology) : topology_(topology) {
-    for (const PartitionPlacement& placement : topology.partitions) {
-      for (const ServerId replica : placement.replicas) ++replica_counts_[replica];
-      for (const ServerId learner : placement.learners) ++replica_counts_[learner];
-      if (placement.leaving_replica) --replica_counts_[*placement.leaving_replica];
-    }
-  }
-
-  int get_replica_count(ServerId server) const {
-    const auto found = replica_counts_.find(server);
-    return found == replica_counts_.end() ? 0 : found->second;
-  }
-  int get_max_replica_count() const {
-    int max_count = 0;
-    for (const auto& [server, count] : replica_counts_) max_count = std::max(max_count, count);
-    return max_count;
-  }
-  void record_move(ServerId source, ServerId target) {
-    --replica_counts_[source];
-    ++replica_counts_[target];
-  }
-
-  // The least loaded server that can replace `source` without sharing a failure domain with more
-  // of the partition's replicas than `source` does.
-  std::optional<ServerId> choose_target(const PartitionPlacement& placement, ServerId source,
-                                        absl::FunctionRef<bool(ServerId)> is_available) const {
-    const auto count_neighbors = [&](const ServerDescriptor& server) {
-      return std::ranges::count_if(placement.replicas, [&](ServerId replica) {
-        return replica != source && !server.failure_domain.empty() &&
-               topology_.find_server(replica)->failure_domain == server.failure_domain;
-      });
-    };
-    const auto max_neighbor_count = count_neighbors(*topology_.find_server(source));
-    std::optional<ServerId> target;
-    for (const ServerDescriptor& server : topology_.servers) {
-      if (server.is_storage && !server.is_draining &&
-          (!target || get_replica_count(server.id) < get_replica_count(*target)) &&
-          std::ranges::count(placement.replicas, server.id) == 0 && is_available(server.id) &&
-          count_neighbors(server) <= max_neighbor_count) {
-        target = server.id;
-      }
-    }
-    return target;
-  }
-
- private:
-  const Topology& topology_;
-  std::map<ServerId, int> replica_counts_;
-};
-
-bool is_server_lost(const ProgressTable& progress, const SequencerSettings& settings,
-                    ServerId server, MonotonicTime now) {
-  return settings.rebuild_delay_ms > 0 && !progress.is_reporting(server, now) &&
-         progress.get_silence(server, now) >= std::chrono::milliseconds(settings.rebuild_delay_ms);
-}
-
-// Describes a replica of `source` that only its size keeps from moving to a server that has fewer
-// than `replica_limit` replicas.
-std::optional<std::string> describe_oversized_replica(const Topology& topology,
-                                                      const ProgressTable& progress,
-                                                      ServerId source, int replica_limit,
-                                                      MonotonicTime now) {
-  const LoadTable loads(topology);
-  for (const PartitionId partition : topology.get_hosted_partitions(source)) {
-    const PartitionPlacement& placement = topology.partitions[partition.value];
-    if (!placement.learners.empty()) continue;
-    const auto find_shortage = [&](ServerId server) {
-      return describe_shortage(topology, progress, partition, server,
-                               !progress.is_reporting(source, now));
-    };
-    const auto is_candidate = [&](ServerId server) {
-      return loads.get_replica_count(server) < replica_limit;
-    };
-    const auto has_room = [&](ServerId server) {
-      return is_candidate(server) && !find_shortage(server);
-    };
-    const std::optional<ServerId> target = loads.choose_target(placement, source, is_candidate);
-    if (!target || loads.choose_target(placement, source, has_room)) continue;
-    return fmt::format(
-        "its replica of partition {} fits on no other node ({}); add or enlarge a node, or delete "
-        "data",
-        partition, *find_shortage(*target));
-  }
-  return std::nullopt;
-}
-
 class MovePlanner {
  public:
   MovePlanner(Topology& topology, const ProgressTable& progress, const SequencerSettings& settings,
-              MonotonicTime now, bool defers_new_moves)
+              const Outages& outages, MonotonicTime now, bool defers_new_moves)
       : topology_(topology),
         progress_(progress),
         settings_(settings),
+        outages_(outages),
         now_(now),
         defers_new_moves_(defers_new_moves) {}
 
@@ -129,7 +41,10 @@ class MovePlanner {
       const ServerId learner = placement.learners.front();
       // The drain of a server without replicas has already returned.
       const bool is_draining = topology_.find_server(learner)->is_draining;
-      if (!is_draining && progress_.is_caught_up(partition, learner, now_)) {
+      if (is_rebuild_obsolete(partition)) {
+        spdlog::info("cancelling the rebuild of partition {} on {}, since {} has returned",
+                     partition, get_name(learner), get_name(*placement.leaving_replica));
+      } else if (!is_draining && progress_.is_caught_up(partition, learner, now_)) {
         spdlog::info("partition {} has moved from {} to {}", partition,
                      get_name(*placement.leaving_replica), get_name(learner));
         std::ranges::replace(placement.replicas, *placement.leaving_replica, learner);
@@ -152,17 +67,22 @@ class MovePlanner {
 
   void start_moves(Duration rebalance_duration) {
     LoadTable loads(topology_);
-    // A spare is a server that would host no more replicas than another server already does.
-    const int capacity = loads.get_max_replica_count();
+    const int capacity = loads.compute_spare_limit();
     start_moves_up_to(loads, [&](ServerId source) {
       if (is_live(source)) return 0;
       if (topology_.find_server(source)->is_draining) return kUnlimited;
       return is_lost(source) ? capacity : 0;
     });
+    start_overloading_rebuilds(loads, capacity);
     start_moves_up_to(loads, [&](ServerId source) {
       return topology_.find_server(source)->is_draining ? kUnlimited : 0;
     });
+    for (ServerDescriptor& server : topology_.servers) {
+      if (server.awaits_replicas && outages_.stable_servers.contains(server.id))
+        server.awaits_replicas = continue_moving_back(loads, server.id);
+    }
     if (!topology_.is_rebalancing) return;
+    start_moves_between_sites(loads);
     // Taking from the fullest servers first avoids moving a replica twice.
     for (int count = loads.get_max_replica_count(); count > 1 && busy_targets_.empty(); --count) {
       start_moves_up_to(loads, [&](ServerId source) {
@@ -184,16 +104,10 @@ class MovePlanner {
   // `get_target_limit` returns how many replicas the target of a move from a server may then have.
   void start_moves_up_to(LoadTable& loads, absl::FunctionRef<int(ServerId)> get_target_limit) {
     for (PartitionId partition; partition.value < topology_.partitions.size(); ++partition) {
-      if (std::cmp_greater_equal(busy_targets_.size(), settings_.max_concurrent_moves)) return;
-      PartitionPlacement& placement = topology_.partitions[partition.value];
+      const PartitionPlacement& placement = topology_.partitions[partition.value];
       for (const ServerId source : placement.replicas) {
         const int limit = get_target_limit(source);
-        if (limit == 0 || !placement.learners.empty() || !has_serving_replica(partition)) continue;
-        // A stalled partition stops the horizon, so its move must not wait for the horizon.
-        if (defers_new_moves_ && !redirected_partitions_.contains(partition) &&
-            !progress_.is_stalled(partition, now_)) {
-          continue;
-        }
+        if (limit == 0 || !can_start_move(partition)) continue;
         std::optional<ServerId> target = choose_target_with_room(loads, placement, source);
         if (!target) {
           // The copy would take the memory or disk space that the target's other replicas need for
@@ -202,7 +116,8 @@ class MovePlanner {
             return is_live(server) &&
                    (!is_live(source) || !lacks_room(server) ||
                     loads.get_replica_count(server) == 0) &&
-                   can_hold(server, placement, !is_live(source));
+                   can_hold(server, placement,
+                            is_live(source) ? ReserveUse::kNone : ReserveUse::kHalf);
           });
         }
         if (target && redirected_partitions_.contains(partition))
@@ -210,17 +125,108 @@ class MovePlanner {
         if (target && progress_.has_blocked_replica(*target, kBlockedTargetPenalty, now_))
           target = choose_unblocked_target(loads, placement, source, limit).value_or(*target);
         // Waiting for the least loaded server keeps the result balanced.
-        if (!target || loads.get_replica_count(*target) >= limit ||
-            !busy_targets_.insert(*target).second) {
-          continue;
-        }
-        spdlog::info("moving partition {} from {} to {}", partition, get_name(source),
-                     get_name(*target));
-        loads.record_move(source, *target);
-        placement.learners = {*target};
-        placement.leaving_replica = source;
+        if (target && loads.get_replica_count(*target) < limit)
+          try_start_move(loads, partition, source, *target);
       }
     }
+  }
+
+  // Rebuilds the replicas for which there is no spare, first those of partitions without a live
+  // majority. Only those are rebuilt during a wide outage.
+  void start_overloading_rebuilds(LoadTable& loads, int spare_limit) {
+    if (!outages_.permits_overload || outages_.lost_servers.empty()) return;
+    for (const bool requires_lost_majority : {true, false}) {
+      if (!requires_lost_majority && !outages_.wide_outage.empty()) return;
+      for (PartitionId partition; partition.value < topology_.partitions.size(); ++partition) {
+        const PartitionPlacement& placement = topology_.partitions[partition.value];
+        const auto lost_count =
+            std::ranges::count_if(placement.replicas, [&](ServerId id) { return is_lost(id); });
+        if (requires_lost_majority && 2 * lost_count < std::ssize(placement.replicas)) continue;
+        for (const ServerId source : placement.replicas) {
+          if (!is_lost(source) || !can_start_move(partition)) continue;
+          const auto target = loads.choose_target(placement, source, [&](ServerId server) {
+            return is_ready_target(server, placement, ReserveUse::kKeepMargin);
+          });
+          // A spare's moves are left to start_moves_up_to.
+          if (target && loads.get_replica_count(*target) >= spare_limit &&
+              try_start_move(loads, partition, source, *target)) {
+            std::ranges::find(topology_.servers, source, &ServerDescriptor::id)->awaits_replicas =
+                true;
+          }
+        }
+      }
+    }
+  }
+
+  // Moves replicas from the fullest servers to `target`, which has returned after a rebuild.
+  // Returns false once no move would even out the counts.
+  bool continue_moving_back(LoadTable& loads, ServerId target) {
+    bool has_candidate = busy_targets_.contains(target);
+    for (int count = loads.get_max_replica_count(); count > loads.get_replica_count(target) + 1;
+         --count) {
+      for (PartitionId partition; partition.value < topology_.partitions.size(); ++partition) {
+        const PartitionPlacement& placement = topology_.partitions[partition.value];
+        for (const ServerId source : placement.replicas) {
+          if (loads.get_replica_count(source) != count ||
+              !loads.choose_target(placement, source, [&](ServerId id) { return id == target; })) {
+            continue;
+          }
+          has_candidate = true;
+          if (count_serving_replicas(partition) == std::ssize(placement.replicas) &&
+              can_start_move(partition) && is_ready_target(target, placement, ReserveUse::kNone) &&
+              try_start_move(loads, partition, source, target)) {
+            return true;
+          }
+        }
+      }
+      if (has_candidate) break;
+    }
+    return has_candidate;
+  }
+
+  // Spreads the replicas that share a site, as they may after the nodes' sites have changed.
+  void start_moves_between_sites(LoadTable& loads) {
+    for (PartitionId partition; partition.value < topology_.partitions.size(); ++partition) {
+      const PartitionPlacement& placement = topology_.partitions[partition.value];
+      for (const ServerId source : placement.replicas) {
+        const auto neighbor_count = loads.count_site_neighbors(placement, source, source);
+        if (neighbor_count == 0 || !can_start_move(partition)) continue;
+        const auto target = loads.choose_target(placement, source, [&](ServerId server) {
+          return loads.count_site_neighbors(placement, source, server) < neighbor_count &&
+                 is_fit_target(server, placement);
+        });
+        if (target) try_start_move(loads, partition, source, *target);
+      }
+    }
+  }
+
+  bool can_start_move(PartitionId partition) const {
+    if (std::cmp_greater_equal(busy_targets_.size(), settings_.max_concurrent_moves) ||
+        !topology_.partitions[partition.value].learners.empty() ||
+        count_serving_replicas(partition) == 0) {
+      return false;
+    }
+    // A stalled partition stops the horizon, so its move must not wait for the horizon.
+    return !defers_new_moves_ || redirected_partitions_.contains(partition) ||
+           progress_.is_stalled(partition, now_);
+  }
+  // Returns false if `target` is copying another replica.
+  bool try_start_move(LoadTable& loads, PartitionId partition, ServerId source, ServerId target) {
+    if (!busy_targets_.insert(target).second) return false;
+    spdlog::info("moving partition {} from {} to {}", partition, get_name(source),
+                 get_name(target));
+    loads.record_move(source, target);
+    topology_.partitions[partition.value].learners = {target};
+    topology_.partitions[partition.value].leaving_replica = source;
+    return true;
+  }
+  // True if the partition's move has no other reason than an outage of its source that has ended.
+  bool is_rebuild_obsolete(PartitionId partition) const {
+    const PartitionPlacement& placement = topology_.partitions[partition.value];
+    const ServerId source = *placement.leaving_replica;
+    return !topology_.is_rebalancing && !topology_.find_server(source)->is_draining &&
+           !topology_.find_server(placement.learners.front())->awaits_replicas &&
+           progress_.is_caught_up(partition, source, now_);
   }
 
   std::optional<ServerId> choose_target_with_room(const LoadTable& loads,
@@ -257,31 +263,40 @@ class MovePlanner {
     const ServerId learner = placement.learners.front();
     if (progress_.get_replica(partition, learner, now_).is_progressing || lacks_room(learner) ||
         !progress_.has_blocked_replica(learner, kMaxReportAge, now_) ||
-        !has_serving_replica(partition)) {
+        count_serving_replicas(partition) == 0) {
       return false;
     }
     const LoadTable loads(topology_);
     const ServerId source = *placement.leaving_replica;
     int limit =
         topology_.find_server(source)->is_draining ? kUnlimited : loads.get_replica_count(learner);
-    if (is_lost(source)) {
+    if (is_lost(source) && topology_.find_server(source)->awaits_replicas) {
+      limit = kUnlimited;
+    } else if (is_lost(source)) {
       // The capacity that start_moves computes once this move is cancelled.
       LoadTable loads_after_cancellation(topology_);
       loads_after_cancellation.record_move(learner, *placement.leaving_replica);
-      limit = std::max(limit, loads_after_cancellation.get_max_replica_count());
+      limit = std::max(limit, loads_after_cancellation.compute_spare_limit());
     }
     return choose_unblocked_target(loads, placement, source, limit).has_value();
   }
   // `placement` is an element of `topology_`.
   bool can_hold(ServerId server, const PartitionPlacement& placement,
-                bool replaces_lost_replica) const {
+                ReserveUse reserve_use) const {
     const PartitionId partition(
         static_cast<std::uint32_t>(&placement - topology_.partitions.data()));
-    return !describe_shortage(topology_, progress_, partition, server, replaces_lost_replica);
+    return !describe_shortage(topology_, progress_, partition, server, reserve_use);
   }
   bool is_fit_target(ServerId server, const PartitionPlacement& placement) const {
-    return is_live(server) && !lacks_room(server) &&
-           can_hold(server, placement, /*replaces_lost_replica=*/false);
+    return is_live(server) && !lacks_room(server) && can_hold(server, placement, ReserveUse::kNone);
+  }
+  // For the moves that nobody has requested, and that add to a server's load.
+  bool is_ready_target(ServerId server, const PartitionPlacement& placement,
+                       ReserveUse reserve_use) const {
+    const RecordedHeadroom* headroom = progress_.find_storage_headroom(server);
+    return is_live(server) && !lacks_room(server) && can_hold(server, placement, reserve_use) &&
+           (headroom == nullptr || headroom->is_current(now_)) &&
+           !progress_.has_blocked_replica(server, kBlockedTargetPenalty, now_);
   }
   bool lacks_room(ServerId server) const {
     const RecordedHeadroom* headroom = progress_.find_storage_headroom(server);
@@ -309,9 +324,9 @@ class MovePlanner {
     return target;
   }
   bool is_live(ServerId server) const { return progress_.is_reporting(server, now_); }
-  bool is_lost(ServerId server) const { return is_server_lost(progress_, settings_, server, now_); }
-  bool has_serving_replica(PartitionId partition) const {
-    return std::ranges::any_of(topology_.partitions[partition.value].replicas, [&](ServerId id) {
+  bool is_lost(ServerId server) const { return outages_.lost_servers.contains(server); }
+  std::ptrdiff_t count_serving_replicas(PartitionId partition) const {
+    return std::ranges::count_if(topology_.partitions[partition.value].replicas, [&](ServerId id) {
       return progress_.get_replica(partition, id, now_).state == ReplicaState::kServing;
     });
   }
@@ -320,6 +335,7 @@ class MovePlanner {
   Topology& topology_;
   const ProgressTable& progress_;
   const SequencerSettings& settings_;
+  const Outages& outages_;
   const MonotonicTime now_;
   const bool defers_new_moves_;
   std::set<ServerId> busy_targets_;              // Each copies one replica at a time.
@@ -329,54 +345,15 @@ class MovePlanner {
 }  // namespace
 
 std::optional<Topology> plan_moves(const Topology& current, const ProgressTable& progress,
-                                   const SequencerSettings& settings, MonotonicTime now,
-                                   bool defers_new_moves, Duration rebalance_duration) {
+                                   const SequencerSettings& settings, const Outages& outages,
+                                   MonotonicTime now, bool defers_new_moves,
+                                   Duration rebalance_duration) {
   Topology topology = current;
-  MovePlanner planner(topology, progress, settings, now, defers_new_moves);
+  MovePlanner planner(topology, progress, settings, outages, now, defers_new_moves);
   planner.finish_moves();
   planner.start_moves(rebalance_duration);
   if (topology == current) return std::nullopt;
   return topology;
-}
-
-Status check_drain_capacity(const Topology& topology, const ProgressTable& progress,
-                            ServerId source, MonotonicTime now) {
-  const auto cause = describe_oversized_replica(topology, progress, source, kUnlimited, now);
-  if (!cause) return {};
-  return make_error(ErrorCode::kInvalidRequest, "cannot drain {}: {}",
-                    topology.find_server(source)->name, *cause);
-}
-
-std::vector<std::string> describe_waiting_moves(const Topology& topology,
-                                                const ProgressTable& progress,
-                                                const SequencerSettings& settings,
-                                                MonotonicTime now) {
-  std::vector<std::string> problems;
-  for (const ServerDescriptor& server : topology.servers) {
-    if (!server.is_storage ||
-        !(server.is_draining || is_server_lost(progress, settings, server.id, now)))
-      continue;
-    const int limit = server.is_draining ? kUnlimited : LoadTable(topology).get_max_replica_count();
-    if (const auto cause = describe_oversized_replica(topology, progress, server.id, limit, now)) {
-      problems.push_back(fmt::format(
-          "the {} of {} waits: {}", server.is_draining ? "drain" : "rebuild", server.name, *cause));
-    }
-  }
-  return problems;
-}
-
-std::optional<PartitionId> find_immovable_partition(const Topology& topology) {
-  const LoadTable loads(topology);
-  for (PartitionId partition; partition.value < topology.partitions.size(); ++partition) {
-    PartitionPlacement placement = topology.partitions[partition.value];
-    for (ServerId& replica : placement.replicas) {
-      if (!topology.find_server(replica)->is_draining) continue;
-      const auto target = loads.choose_target(placement, replica, [](ServerId) { return true; });
-      if (!target) return partition;
-      replica = *target;
-    }
-  }
-  return std::nullopt;
 }
 
 }  // namespace epochgraph

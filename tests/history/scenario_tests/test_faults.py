@@ -11,6 +11,7 @@ from history.test_history import LIGHT_LOAD, run_history
 MOUNT_LOOP_DEVICE = (
     "truncate -s 16M image && mkfs.ext4 -q image && mkdir disk && mount -o loop image disk"
 )
+ADD_TUN_DEVICE = "ip tuntap add dev probe mode tun && ip rule add fwmark 1 table 1"
 # Name: scenarios, further options, and a shell command that needs the same kernel features.
 RUNS = {
     "disks": (
@@ -27,6 +28,8 @@ RUNS = {
         "unshare --time --fork true",
     ),
     "credentials": ("token_rotation,secret_rotation", [], "true"),
+    "site_loss": ("site_loss", ["--sites"], ADD_TUN_DEVICE),
+    "self_repair": ("self_repair", ["--sites", "--set", "rebuild_delay_ms=3000"], ADD_TUN_DEVICE),
 }
 
 

@@ -1,0 +1,44 @@
+// A leader's view of the storage servers' outages: whose replicas are to be rebuilt, whether that
+// may add to the load of the other servers, and which servers have returned for good.
+// See journal/design/self-repair.md.
+#pragma once
+
+#include <map>
+#include <set>
+#include <string>
+
+#include "model/catalog.h"
+#include "sequencer/feed/progress_table.h"
+
+namespace epochgraph {
+
+// The rebuilds of a wide outage wait for this multiple of the rebuild delay.
+inline constexpr int kWideOutageDelayFactor = 30;
+
+struct Outages {
+  std::set<ServerId> lost_servers;    // Silent for the rebuild delay.
+  std::set<ServerId> stable_servers;  // Have reported without a gap for that delay.
+  // Whether servers that are no spares may take replicas. That needs cluster version 4.
+  bool permits_overload = false;
+  // Describes an outage that probably ends by itself, such as that of a site; otherwise empty.
+  std::string wide_outage;
+};
+
+class OutageMonitor {
+ public:
+  // A `rebuild_delay` of 0 disables rebuilds.
+  explicit OutageMonitor(Duration rebuild_delay) : rebuild_delay_(rebuild_delay) {}
+
+  // Call several times a second.
+  void update_outages(const Catalog& catalog, const ProgressTable& progress, MonotonicTime now);
+  const Outages& get_outages() const { return outages_; }
+
+ private:
+  const Duration rebuild_delay_;
+  Outages outages_;
+  std::optional<MonotonicTime> update_time_;
+  MonotonicTime observation_start_time_;
+  std::map<ServerId, MonotonicTime> return_times_;  // Of the servers that report.
+};
+
+}  // namespace epochgraph
