@@ -15,6 +15,9 @@ struct DisputeNotice {
   ReplicaDigest reported;
 };
 
+// The source of a copy whose sections came from several peers; from cluster version 4 on.
+inline constexpr ServerId kSeveralCopySources{0};
+
 struct CopyOrigin {
   PartitionId partition;
   ServerId source;

@@ -1,6 +1,9 @@
 // Bulk transfer of one epoch of a partition from a storage server, to a recovering replica.
 // The receiver pulls numbered batches, one at a time, and repeats a request that got no
 // answer. The source pins the epoch from the first request until kTransferLease after the last.
+//
+// From cluster version 4 on, several peers may send sections of one epoch, each section as a
+// transfer of its own. The receiver first asks each peer for an offer, which pins an epoch.
 #pragma once
 
 #include <cstdint>
@@ -8,6 +11,7 @@
 
 #include "base/ids.h"
 #include "base/time.h"
+#include "base/trailing_field.h"
 #include "rpc/log_messages.h"
 #include "rpc/message_types.h"
 
@@ -21,6 +25,20 @@ enum class TransferKind : std::uint8_t {
   kCheckpointAtClosedEpoch,  // Leaves more time before the log after it is trimmed.
 };
 
+// See CheckpointSection. A `count` of 0 asks only for an offer. Otherwise
+// TransferRequest::min_epoch is the exact epoch.
+struct TransferSection {
+  std::uint32_t index = 0;
+  std::uint32_t count = 0;
+};
+
+// The source can send any epoch from `position` to `applied_epoch`.
+struct TransferOffer {
+  EpochPosition position;
+  Epoch applied_epoch;
+  std::uint64_t graph_bytes = 0;
+};
+
 struct TransferRequest {
   static constexpr MessageType kType = MessageType::kTransferRequest;
   std::uint64_t transfer_id = 0;  // Random.
@@ -29,6 +47,7 @@ struct TransferRequest {
   Epoch min_epoch;
   std::uint64_t batch_number = 0;  // 0 starts the transfer. Acknowledges all earlier batches.
   bool is_receiving = false;       // A batch is arriving, so this request only renews the lease.
+  TrailingField<TransferSection> section;
 };
 
 struct TransferBatch {
@@ -47,10 +66,11 @@ struct TransferRefusal {
   std::uint64_t transfer_id = 0;
 };
 
-// Answers a repeated request whose batch is still being produced.
+// Answers a repeated request whose batch is still being produced, and a request for an offer.
 struct TransferPending {
   static constexpr MessageType kType = MessageType::kTransferPending;
   std::uint64_t transfer_id = 0;
+  TrailingField<TransferOffer> offer;
 };
 
 // Releases the pin before the lease ends.

@@ -105,6 +105,18 @@ std::vector<ServerId> HostingCatalog::get_peers(PartitionId partition) const {
   return peers;
 }
 
+bool HostingCatalog::is_in_own_site(ServerId server) const {
+  const std::string_view site = stored_.topology.get_site(server);
+  return !site.empty() && site == stored_.topology.get_site(context_.server_id);
+}
+
+ServerId HostingCatalog::get_next_sequencer(ServerId member) const {
+  const auto get_order = [&](ServerId id) { return std::pair(!is_in_own_site(id), id); };
+  return std::ranges::min(sequencers_, {}, [&](ServerId id) {
+    return std::pair(get_order(id) <= get_order(member), get_order(id));
+  });
+}
+
 void HostingCatalog::derive_from_topology() {
   sequencers_ = stored_.topology.get_sequencers();
   GRAPH_CHECK(!sequencers_.empty(), "the topology of epoch {} has no sequencer", stored_.version);
@@ -119,17 +131,14 @@ void HostingCatalog::derive_from_topology() {
   }
   amplification_ = estimate_amplification(stored_.topology, context_.server_id);
   // An epoch then crosses to each site once per sequencer, and not once per storage server.
-  std::vector<ServerId> local_sequencers = sequencers_;
-  std::erase_if(local_sequencers, [&](ServerId member) {
-    return stored_.topology.get_site(member) != stored_.topology.get_site(context_.server_id);
-  });
-  const std::vector<ServerId>& candidates =
-      local_sequencers.empty() ? sequencers_ : local_sequencers;
-  if (candidates.size() < sequencers_.size()) {
+  std::vector<ServerId> candidates = sequencers_;
+  std::erase_if(candidates, [&](ServerId member) { return !is_in_own_site(member); });
+  if (candidates.empty() || candidates == sequencers_) {
+    candidates = sequencers_;
+  } else {
     rank = static_cast<std::size_t>(
-        std::ranges::count_if(stored_.topology.servers, [&](const ServerDescriptor& server) {
-          return server.is_storage && server.id < context_.server_id &&
-                 server.site == stored_.topology.get_site(context_.server_id);
+        std::ranges::count_if(stored_.topology.servers, [&](const auto& server) {
+          return server.is_storage && server.id < context_.server_id && is_in_own_site(server.id);
         }));
   }
   preferred_sequencer_ = candidates[rank % candidates.size()];

@@ -37,6 +37,10 @@ class HostingCatalog {
   // In this server's site, if that has one. Different for the replicas of one partition, and evenly
   // spread over the servers.
   ServerId get_preferred_sequencer() const { return preferred_sequencer_; }
+  // Those of this server's site come first in the cycle.
+  ServerId get_next_sequencer(ServerId member) const;
+  // False in a cluster without sites.
+  bool is_in_own_site(ServerId server) const;
   const LogAmplification& get_amplification() const { return amplification_; }
 
  private:

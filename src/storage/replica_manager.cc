@@ -86,7 +86,7 @@ void ReplicaManager::store_copy_sources() {
     if (const auto source = replica->get_copy_source()) sources[partition] = *source;
   }
   for (const auto& [partition, copier] : copiers_) {
-    const std::optional<ServerId> peer = copier->get_peer();
+    const std::optional<ServerId> peer = copier->get_source();
     if (peer && copier->get_epoch() != Epoch()) sources[partition] = *peer;
   }
   copy_sources_.store_sources(std::move(sources));
@@ -149,6 +149,7 @@ void ReplicaManager::start_copy(PartitionId partition, Epoch min_epoch) {
                                 .min_epoch = min_epoch};
   copiers_[partition] = std::make_unique<ReplicaCopier>(
       dependencies_.context, request, dependencies_.hosting.get_peers(partition),
+      dependencies_.hosting.get_cluster_version(),
       ReplicaCopier::Handlers{
           [this, partition, is_repeated](EpochPosition position) {
             dependencies_.replica_set.drop_replica(partition);
@@ -162,7 +163,7 @@ void ReplicaManager::start_copy(PartitionId partition, Epoch min_epoch) {
 
 void ReplicaManager::finish_copy(PartitionId partition, std::unique_ptr<Partition> copy,
                                  EpochPosition position) {
-  const std::optional<ServerId> source = copiers_.at(partition)->get_peer();
+  const std::optional<ServerId> source = copiers_.at(partition)->get_source();
   copiers_.erase(partition);
   if (!copy) {
     spdlog::warn("the log cannot update partition {}, and no peer can send it; retrying",
@@ -235,7 +236,9 @@ void ReplicaManager::handle_batch(const TransferBatch& batch) {
 }
 
 void ReplicaManager::handle_pending(const TransferPending& pending) {
-  for (const auto& [partition, copier] : copiers_) copier->handle_pending(pending);
+  for (auto entry = copiers_.begin(); entry != copiers_.end();) {
+    (entry++)->second->handle_pending(pending);
+  }
 }
 
 void ReplicaManager::handle_refusal(const TransferRefusal& refusal) {

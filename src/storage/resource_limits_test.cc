@@ -727,8 +727,8 @@ TEST_F(ResourceLimitsTest, SourceThatASlowCopyHasFilledCatchesUp) {
 }
 
 TEST_F(ResourceLimitsTest, SourceWithoutSpareMemorySendsASlowCopyFromItsDisk) {
-  // The copy takes 60 s, in which the versions would take 30 MB.
-  storage_settings_.transfer_bytes_per_second = 100'000;
+  // The copy from two peers takes 60 s, in which the versions would take 30 MB.
+  storage_settings_.transfer_bytes_per_second = 50'000;
   start_cluster({.retention_ms = 1000, .catch_up_log_bytes = 100'000});
   for (const std::int64_t first_id : {0, 3000})
     expect_closed(submit_events(Operation::kUpsertNode, first_id, 3000));
@@ -754,9 +754,9 @@ TEST(CopySourceFileTest, EncodingIsUnchanged) {
 
 class SlowCopyTest : public ResourceLimitsTest {
  protected:
-  // One copy takes 20 s, in which the log grows by twice max_log_bytes.
+  // One copy from two peers takes 20 s, in which the log grows by twice max_log_bytes.
   void SetUp() override {
-    storage_settings_.transfer_bytes_per_second = 400'000;
+    storage_settings_.transfer_bytes_per_second = 200'000;
     start_cluster({.retention_ms = 1000, .max_log_bytes = 4 * kMebibyte});
     for (std::int64_t first_id = 0; first_id < 8000; first_id += 1000)
       expect_closed(submit_events(Operation::kUpsertNode, first_id, 1000));

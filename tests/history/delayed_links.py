@@ -51,6 +51,10 @@ def delay_packets(matches: list[str], delay_s: float) -> Iterator[None]:
     for name, value in (("route_localnet", 1), ("accept_local", 1), ("rp_filter", 0)):
         for device in (DEVICE, "all"):
             Path(f"/proc/sys/net/ipv4/conf/{device}/{name}").write_text(str(value))
+    # With an IPv6 address as the only one off loopback, getaddrinfo would refuse IPv4 hosts.
+    ipv6_setting = Path(f"/proc/sys/net/ipv6/conf/{DEVICE}/disable_ipv6")
+    if ipv6_setting.exists():
+        ipv6_setting.write_text("1")
     commands = [
         f"link set {DEVICE} up mtu {MAX_PACKET_BYTES} txqueuelen 10000",
         f"route add 127.0.0.0/8 dev {DEVICE} table {PACKET_MARK}",

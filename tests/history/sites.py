@@ -2,9 +2,12 @@
 
 import time
 
-from harness.client import Client, wait_until
+from harness.client import Client, format_events, wait_until
 from history.faults import FaultInjector
+from history.recorder import Connection
 
+STREAM = "failover"
+TIMEOUT_MS = 30_000
 MIN_OUTAGE_S = 4
 
 
@@ -25,11 +28,16 @@ def fetch_partitions(client: Client) -> dict[str, list[int]]:
 def cut_off_leader_site(injector: FaultInjector) -> None:
     """Requires that the other sites acknowledge an event meanwhile."""
     node_ids = injector.list_site_ids(injector.sites[injector.cluster.get_leader_id()])
-    client = create_client_outside(injector, node_ids)
+    gateway = next(n for n in injector.cluster.get_nodes("gateway") if n["id"] not in node_ids)
+    seq = create_client_outside(injector, node_ids).get_stream(STREAM)["accepted_seq"] + 1
+    record = {"kind": "ingest", "stream": STREAM, "first": seq, "last": seq}
+    record.update(wait="acknowledged", defect=None, timeout_ms=TIMEOUT_MS)
+    path = f"/v1/streams/{STREAM}/events?timeout_ms={TIMEOUT_MS}"
+    connection = Connection(injector.recorder, gateway, 60)
     with injector.disconnect_nodes(node_ids):
-        start_time = time.monotonic()
-        client.append_events([{"op": "noop"}], stream="failover")
-        print(f"Acknowledgements resumed after {time.monotonic() - start_time:.2f} s.")
+        record = connection.send_request(record, "POST", path, format_events([{"op": "noop"}], seq))
+        assert record["status"] == 200, record
+        print(f"Acknowledgements resumed after {record['end'] - record['start']:.2f} s.")
         time.sleep(MIN_OUTAGE_S)
 
 

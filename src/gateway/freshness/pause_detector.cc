@@ -47,8 +47,8 @@ struct WitnessSet {
   absl::flat_hash_set<std::pair<ServerId, ServerId>> independent_pairs;  // In both orders.
 };
 
-// Storage servers, then sequencers. One storage server is in the failure domain of `own`, so that
-// a domain that is cut off keeps a witness.
+// Those of the own site first, and in it storage servers, then sequencers. One storage server is in
+// the failure domain of `own`, so that a domain that is cut off keeps a witness.
 WitnessSet list_witnesses(const Topology& topology, const ServerDescriptor& own) {
   std::vector<ServerDescriptor> servers = topology.servers;
   // Each gateway starts with the servers after itself, which spreads the requests.
@@ -72,6 +72,10 @@ WitnessSet list_witnesses(const Topology& topology, const ServerDescriptor& own)
     replica_servers.insert(placement.replicas.begin(), placement.replicas.end());
   std::ranges::stable_partition(
       servers, [&](const auto& server) { return replica_servers.contains(server.id); });
+  const auto is_in_own_site = [&](const ServerDescriptor& server) {
+    return server.site == own.site;
+  };
+  std::ranges::stable_partition(servers, is_in_own_site);
 
   std::vector<const ServerDescriptor*> witnesses;
   for (const bool is_sequencer : {false, true}) {
@@ -91,6 +95,8 @@ WitnessSet list_witnesses(const Topology& topology, const ServerDescriptor& own)
       }
     }
   }
+  std::ranges::stable_partition(witnesses,
+                                [&](const auto* witness) { return is_in_own_site(*witness); });
   WitnessSet result;
   for (const ServerDescriptor* first : witnesses) {
     result.servers.push_back(first->id);
@@ -232,8 +238,10 @@ void PauseDetector::handle_reply(ServerId sender, const UptimeReply& reply) {
   witness_round = std::max(witness_round, round);
   const Duration round_trip_time =
       context_.loop.get_time().time_since_epoch() - reply.request.send_time;
-  const bool is_sequencer = catalog_->topology.find_server(sender)->is_sequencer;
-  if (!is_sequencer) {
+  const Topology& topology = catalog_->topology;
+  const bool is_local_storage = !topology.find_server(sender)->is_sequencer &&
+                                topology.get_site(sender) == topology.get_site(context_.server_id);
+  if (is_local_storage) {
     storage_round_trip_time_ +=
         (std::min(round_trip_time, kMaxRetryDelay) - storage_round_trip_time_) / 8;
   }
@@ -246,8 +254,8 @@ void PauseDetector::handle_reply(ServerId sender, const UptimeReply& reply) {
   if (round <= verified_round_) return;
   answered_round_ = std::max(answered_round_, round);
   round_trip_time_ += (std::min(round_trip_time, kMaxRetryDelay) - round_trip_time_) / 8;
-  // All gateways share the sequencers, so those are asked only after a delay.
-  if (!is_sequencer) {
+  // All gateways share the sequencers, so those are asked only after a delay, like other sites.
+  if (is_local_storage) {
     std::rotate(witnesses_.begin(), witness, witness + 1);
   }
   const std::uint64_t proven_round =

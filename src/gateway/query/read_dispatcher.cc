@@ -194,12 +194,22 @@ Result<std::uint64_t> ReadDispatcher::start_read(const ReadParameters& parameter
 
 void ReadDispatcher::send_trial(const ReadParameters& parameters, std::string_view payload,
                                 ServerId excluded_server, MonotonicTime now) {
-  if (parameters.priority != ReadPriority::kInteractive || payload.size() > kMaxTrialBytes) return;
+  // A long trial is cancelled once it has begun. That cost is justified by a return to this site.
+  const bool is_trial_useful =
+      parameters.priority == ReadPriority::kInteractive ||
+      (parameters.kind == ReadKind::kQuery && selector_.has_remote_servers());
+  if (!is_trial_useful || payload.size() > kMaxTrialBytes) return;
   const std::uint64_t trial_id = reads_.generate_unused_id();
   if (const auto server =
           selector_.begin_trial(parameters.partition, excluded_server, trial_id, now)) {
     context_.messenger.send_message(*server, make_request(trial_id, parameters, payload, now));
   }
+}
+
+void ReadDispatcher::complete_trial(ServerId server, std::uint64_t request_id, MonotonicTime now) {
+  if (!SlotPool<Read>::is_unused_id(request_id)) return;
+  selector_.complete_trial(server, request_id, hedge_policy_.get_delay(),
+                           hedge_policy_.get_delay(/*is_remote=*/true), now);
 }
 
 void ReadDispatcher::send_warming_reads(const ReadParameters& parameters, std::string_view payload,
@@ -279,10 +289,7 @@ void ReadDispatcher::handle_reply(ServerId sender, ReadReply& reply) {
   newest_applied_time_ = std::max(newest_applied_time_, reply.applied_time);
   Read* read = reads_.find_object(reply.request_id);
   if (read == nullptr) {
-    if (SlotPool<Read>::is_unused_id(reply.request_id) && reply.status == ReadStatus::kOk) {
-      selector_.complete_trial(sender, reply.request_id, hedge_policy_.get_delay(),
-                               hedge_policy_.get_delay(/*is_remote=*/true), now);
-    }
+    if (reply.status == ReadStatus::kOk) complete_trial(sender, reply.request_id, now);
     return;
   }
   add_cpu_time(read->parameters, reply);
@@ -378,6 +385,7 @@ void ReadDispatcher::handle_deferral(ServerId sender, std::uint64_t read_id) {
     read->is_stalled = false;
   } else {
     // A trial read, or one that has ended: nobody needs the rest of its work.
+    complete_trial(sender, read_id, context_.loop.get_time());
     context_.messenger.send_message(sender, ReadCancel{read_id});
   }
 }

@@ -134,6 +134,8 @@ class ReadDispatcher {
                            std::string_view payload, MonotonicTime now) const;
   void send_trial(const ReadParameters& parameters, std::string_view payload,
                   ServerId excluded_server, MonotonicTime now);
+  // `server` has answered `request_id`, or has begun it as a long read. Ignores all but trials.
+  void complete_trial(ServerId server, std::uint64_t request_id, MonotonicTime now);
   // Sends a copy, whose answer is ignored, to each healthy replica except `excluded_server`.
   void send_warming_reads(const ReadParameters& parameters, std::string_view payload,
                           ServerId excluded_server, MonotonicTime now);

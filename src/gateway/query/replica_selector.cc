@@ -61,15 +61,9 @@ std::optional<ServerId> ReplicaSelector::select_replica(
     return std::tuple(replica.is_impaired, replica.is_avoided, replica.failure_time);
   };
   const Replica* best = nullptr;
-  // The sequencers' report alone sends no read to another site: after an election, the new leader
-  // has old reports of healthy replicas, and still counts those of a lost site as serving.
-  std::optional<ServerId> suspect_replica;
   for (const Replica& replica : partitions_[partition.value]) {
     if (!is_eligible(replica.server)) continue;
-    if (!replica.is_avoided && !replica.is_impaired)
-      return suspect_replica && is_remote(replica.server) ? suspect_replica : replica.server;
-    if (!replica.is_avoided && !suspect_replica && !is_remote(replica.server))
-      suspect_replica = replica.server;
+    if (!replica.is_avoided && !replica.is_impaired) return replica.server;
     if (best == nullptr || get_rank(replica) < get_rank(*best)) best = &replica;
   }
   return best == nullptr ? std::nullopt : std::optional(best->server);

@@ -25,6 +25,11 @@ std::vector<DivergedReplica> DigestComparer::record_digest(ServerId server,
   const auto repeats_source = [&](ServerId replica, std::uint64_t value) {
     const auto origin = origins_.find({digest.partition, replica});
     if (digest.kind != DigestKind::kGraph || origin == origins_.end()) return false;
+    if (origin->second.source == kSeveralCopySources) {
+      return std::ranges::any_of(digests, [&](const auto& other) {
+        return other.first != replica && other.second == value;
+      });
+    }
     const auto source = digests.find(origin->second.source);
     return source != digests.end() && source->second == value;
   };

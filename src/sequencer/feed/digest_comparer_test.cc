@@ -69,6 +69,20 @@ TEST(DigestComparerTest, CopyDoesNotOutvoteAPeerTogetherWithItsSource) {
   EXPECT_EQ(compare_digests({7, 7, 7}), std::pair(0, 0));
 }
 
+TEST(DigestComparerTest, CopyFromSeveralPeersOutvotesNeither) {
+  const PartitionPlacement placement{.replicas = {ServerId(1), ServerId(2), ServerId(3)}};
+  for (const std::uint64_t copied_value : {7, 8}) {
+    DigestComparer comparer;
+    comparer.record_copy_origin(ServerId(3), {PartitionId(), kSeveralCopySources});
+    const std::array values{std::uint64_t{7}, std::uint64_t{8}, copied_value};
+    for (const ServerId server : placement.replicas)
+      EXPECT_TRUE(
+          comparer.record_digest(server, make_digest(values.at(server.value - 1)), placement)
+              .empty());
+    EXPECT_EQ(comparer.take_disputed_replicas().size(), 3U);
+  }
+}
+
 TEST(DigestComparerTest, ComparesOnlyEqualKindsAndVersions) {
   for (const ReplicaDigest& other :
        {make_digest(8, DigestKind::kRecords), make_digest(8, DigestKind::kGraph, 2)}) {

@@ -17,6 +17,8 @@ constexpr std::uint64_t kWindowBytes = std::uint64_t{4} << 20;
 // Buffered epochs that wait only for their write may take this much of the memory reserve.
 constexpr std::uint64_t kMaxPendingSpillBytes = std::uint64_t{32} << 20;
 constexpr Duration kMinTrialInterval = 100ms;
+// A member of the own site is left only after this many further timeouts, or for a trial that wins.
+constexpr int kMaxLocalTimeouts = 3;
 constexpr Duration kPreferredMemberRetryInterval = 10s;
 // For the applier and for the WAL's queue. The frame of a small epoch is a third one.
 constexpr std::uint64_t kCopiesPerEpoch = 2;
@@ -105,9 +107,7 @@ void Subscription::close_subscription() {
 }
 
 ServerId Subscription::get_next_member(ServerId member) const {
-  const std::vector<ServerId>& members = dependencies_.hosting.get_sequencers();
-  const auto next = std::ranges::upper_bound(members, member);
-  return next == members.end() ? members.front() : *next;
+  return dependencies_.hosting.get_next_sequencer(member);
 }
 
 void Subscription::switch_to_next_member() {
@@ -268,7 +268,16 @@ void Subscription::handle_timer() {
   }
   // The member may be waiting for this server to open the window.
   if (!unconsumed_epochs_.empty() || is_receiving(link_)) last_activity_time_ = now;
-  if (now - last_activity_time_ >= kSubscriptionTimeout) {
+  if (now - last_activity_time_ >= kSubscriptionTimeout &&
+      dependencies_.hosting.is_in_own_site(link_.member) &&
+      ++local_timeout_count_ <= kMaxLocalTimeouts) {
+    // The member is probably waiting for an election, and the next one may be in a lost site.
+    if (trial_link_) close_link(*std::exchange(trial_link_, std::nullopt));
+    reopen_link();
+    last_activity_time_ = now;
+    last_trial_time_ = now - kMinTrialInterval;
+    suspect_member();
+  } else if (now - last_activity_time_ >= kSubscriptionTimeout) {
     switch_to_next_member();
     if (is_closed_) return;
   } else if (trial_link_) {
@@ -347,6 +356,7 @@ void Subscription::handle_delivery(EpochDelivery& delivery) {
                  (!is_buffering_ && unconsumed_epochs_.back().required_position != WalPosition());
     last_activity_time_ = context_.loop.get_time();
     failed_member_count_ = 0;
+    local_timeout_count_ = 0;
     oldest_refused_position_.reset();
   }
   if (needs_sync) dependencies_.wal.request_sync();

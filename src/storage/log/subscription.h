@@ -155,6 +155,7 @@ class Subscription {
   MonotonicTime last_activity_time_;
   // Both count from the last accepted epoch.
   std::size_t failed_member_count_ = 0;
+  int local_timeout_count_ = 0;  // Since the last epoch.
   std::optional<EpochPosition> oldest_refused_position_;
 
   std::optional<EpochPosition> oldest_log_position_;

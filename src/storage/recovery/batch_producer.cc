@@ -1,7 +1,5 @@
 #include "storage/recovery/batch_producer.h"
 
-#include "graph/checkpoint/checkpoint.h"
-
 namespace epochgraph::storage {
 namespace {
 
@@ -13,8 +11,9 @@ constexpr Duration kMinPacingDelay = 2ms;
 
 }  // namespace
 
-SliceWriter make_checkpoint_slice_writer(const Replica& replica, Epoch epoch) {
-  return [writer = std::make_unique<CheckpointWriter>(*replica.lock_partition(), epoch)](
+SliceWriter make_checkpoint_slice_writer(const Replica& replica, Epoch epoch,
+                                         std::optional<CheckpointSection> section) {
+  return [writer = std::make_unique<CheckpointWriter>(*replica.lock_partition(), epoch, section)](
              std::string& batch, WorkBudget budget) {
     ByteWriter(batch).write_string(writer->write_chunk(budget));
     return writer->is_done();

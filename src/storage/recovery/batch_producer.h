@@ -8,6 +8,7 @@
 #include <memory>
 #include <string>
 
+#include "graph/checkpoint/checkpoint.h"
 #include "storage/replica.h"
 #include "storage/scheduling.h"
 
@@ -17,7 +18,8 @@ namespace epochgraph::storage {
 using SliceWriter = absl::AnyInvocable<bool(std::string& batch, WorkBudget budget)>;
 
 // Writes batches in the format of checkpoint_file.h.
-SliceWriter make_checkpoint_slice_writer(const Replica& replica, Epoch epoch);
+SliceWriter make_checkpoint_slice_writer(const Replica& replica, Epoch epoch,
+                                         std::optional<CheckpointSection> section = std::nullopt);
 
 class BatchProducer {
  public:

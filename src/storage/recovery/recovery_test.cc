@@ -206,6 +206,54 @@ TEST_F(RecoveryTest, CopiesFromPeerAfterEmptyOrOldDisk) {
   EXPECT_EQ(log_.reports[kServer].subscriptions.size(), 1U);
 }
 
+class ParallelCopyTest : public RecoveryTest {
+ protected:
+  // Restarts kServer with an empty disk, and counts what each peer sends to it.
+  void start_copy() {
+    start_cluster();
+    run_workload(100, 200);
+    log_.trimmed_epoch = log_.horizon;
+    get_machine().cut_power();
+    get_machine().disk.restore_image({});
+    simulator_.network.message_filter = [this](ServerId sender, ServerId, MessageType type,
+                                               std::string_view payload) {
+      if (type == TransferBatch::kType) sent_bytes_[sender] += payload.size();
+      if (type == TransferRequest::kType &&
+          !decode_from_string<TransferRequest>(payload)->section.value)
+        ++whole_request_count_;
+      return type != TransferBatch::kType || sender != silent_peer_;
+    };
+    start_server(kServer);
+  }
+
+  std::map<ServerId, std::size_t> sent_bytes_;
+  int whole_request_count_ = 0;
+  ServerId silent_peer_;  // Its batches are lost.
+};
+
+TEST_F(ParallelCopyTest, EachPeerSendsAboutHalf) {
+  start_copy();
+  run_workload(20);
+  EXPECT_EQ(whole_request_count_, 0);
+  EXPECT_LT(sent_bytes_[kReplicas[1]], 2 * sent_bytes_[kReplicas[2]]);
+  EXPECT_LT(sent_bytes_[kReplicas[2]], 2 * sent_bytes_[kReplicas[1]]);
+  expect_correct_state(kServer);
+  // The merged checkpoints are the only source of this state.
+  get_machine().cut_power();
+  start_server(kServer);
+  run_workload(20);
+  EXPECT_EQ(get_metric(kServer, "storage_replica_copies_total"), 0);
+  expect_correct_state(kServer);
+}
+
+TEST_F(ParallelCopyTest, ContinuesWithOnePeerIfTheOtherStopsAfterItsOffer) {
+  silent_peer_ = kReplicas[1];
+  start_copy();
+  run_workload(600, 1);
+  EXPECT_GT(whole_request_count_, 0);
+  expect_correct_state(kServer);
+}
+
 TEST_F(RecoveryTest, CopyOnABlockedDiskReportsNoProgress) {
   settings_.transfer_bytes_per_second = 20'000;
   start_cluster();

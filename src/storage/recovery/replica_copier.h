@@ -1,18 +1,18 @@
-// Rebuilds one replica from a peer, for which the log no longer reaches back far enough. Each batch
-// is loaded and appended to a checkpoint file on a worker, so the result is durable when it is
-// handed over. Peers are tried in turn.
+// Rebuilds one replica from its peers, for which the log no longer reaches back far enough. Each
+// batch is loaded and appended to a checkpoint file on a worker, so the result is durable when it
+// is handed over. The first attempt takes sections from all peers at once. If it fails, or before
+// cluster version 4, single peers are tried in turn.
 // Threads: the event loop's.
 #pragma once
 
 #include <absl/functional/any_invocable.h>
 
+#include <map>
 #include <memory>
 #include <vector>
 
-#include "rpc/transfer_messages.h"
-#include "storage/recovery/checkpoint_file.h"
-#include "storage/scheduling.h"
-#include "storage/storage_context.h"
+#include "storage/recovery/transfer_sink.h"
+#include "storage/recovery/transfer_stream.h"
 
 namespace epochgraph::storage {
 
@@ -27,49 +27,48 @@ class ReplicaCopier {
 
   // `request` has the partition, the kind and min_epoch.
   ReplicaCopier(StorageContext& context, const TransferRequest& request,
-                std::vector<ServerId> peers, Handlers handlers);
+                std::vector<ServerId> peers, ClusterVersion cluster_version, Handlers handlers);
 
   // These ignore the messages of other transfers.
   void handle_batch(const TransferBatch& batch);
   void handle_pending(const TransferPending& pending);
   void handle_refusal(const TransferRefusal& refusal);
-  std::optional<ServerId> get_peer() const { return peer_; }
+  // The peer of the current attempt, or kSeveralCopySources.
+  std::optional<ServerId> get_source() const;
   // True if the disk has stored none of the received batches for a long time.
   bool is_blocked() const;
   // The epoch that is being copied; 0 before the first batch.
   Epoch get_epoch() const { return sink_ ? position_.epoch : Epoch(); }
 
  private:
-  // Used only on the worker.
-  struct Sink {
-    CheckpointHeader header;
-    CheckpointFileWriter file;
-    CheckpointLoader loader;
-    Status status;
-
-    Result<std::unique_ptr<Partition>> store_batch(std::string_view batch, bool is_last);
+  struct OfferingPeer {
+    ServerId server;
+    std::optional<TransferOffer> offer;
   };
 
+  void request_offers();
+  void start_sections_if_ready();
+  void start_sections();
   void try_next_peer();
-  void send_request(bool is_receiving = false);
-  void handle_timer();
-  void handle_stored(Result<std::unique_ptr<Partition>> partition);
+  void add_stream(ServerId peer, TransferRequest request);
+  // Ends the attempt, and does not ask `peer` again.
+  void exclude_peer(ServerId peer);
+  void handle_stored(TransferStream& stream, Result<std::unique_ptr<Partition>> partition);
 
   StorageContext& context_;
-  TransferRequest request_;
+  const TransferRequest request_;
   std::vector<ServerId> remaining_peers_;
   Handlers handlers_;
+  std::map<std::uint64_t, OfferingPeer>
+      offering_peers_;  // By transfer id, until the first attempt.
   // The current attempt.
-  std::optional<ServerId> peer_;
+  std::map<std::uint64_t, TransferStream> streams_;  // By transfer id.
   EpochPosition position_;
-  std::shared_ptr<Sink> sink_;
-  int unanswered_request_count_ = 0;
+  std::shared_ptr<TransferSink> sink_;
   int unstored_batch_count_ = 0;
   MonotonicTime store_start_time_;  // Of the first unstored batch.
-  bool has_peer_answered_ = false;
-  bool has_last_batch_ = false;
-  std::optional<TaskScope> attempt_scope_;
-  OwnedTimer timer_;
+  std::optional<TaskScope> attempt_scope_{std::in_place};
+  OwnedTimer offer_timer_;
 };
 
 }  // namespace epochgraph::storage

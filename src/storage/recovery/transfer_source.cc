@@ -9,7 +9,7 @@ namespace epochgraph::storage {
 namespace {
 
 // Each session may buffer a batch and delays garbage collection.
-constexpr std::size_t kMaxSessionsPerReplica = 8;
+constexpr std::size_t kMaxSessionsPerReplica = 16;
 
 }  // namespace
 
@@ -30,16 +30,32 @@ TransferSource::Session* TransferSource::start_session(ServerId sender,
   const Epoch preferred_epoch = request.kind == TransferKind::kCheckpointAtHorizon
                                     ? replica_set_.get_horizon()
                                     : replica_set_.get_closed_epoch();
+  std::optional<CheckpointSection> section;
+  if (request.section.value && request.section.value->count > 0) {
+    section = {request.section.value->index, request.section.value->count};
+    if (section->index >= section->count || section->count > CheckpointSection::kMaxCount)
+      return nullptr;
+  }
   const EpochPosition position =
-      replica->find_retained_epoch(std::max(preferred_epoch, request.min_epoch)).position;
-  if (position.epoch < request.min_epoch) return nullptr;
+      replica
+          ->find_retained_epoch(section ? request.min_epoch
+                                        : std::max(preferred_epoch, request.min_epoch))
+          .position;
+  if (section ? position.epoch != request.min_epoch : position.epoch < request.min_epoch)
+    return nullptr;
 
   Session& session = sessions_[request.transfer_id];
   session.receiver = sender;
   session.position = position;
+  if (request.section.value && !section) {
+    session.offered_pin.emplace(replica, position.epoch);
+    const TransferOffer offer{position, replica->get_applied_epoch(), replica->get_graph_bytes()};
+    context_.messenger.send_message(sender, TransferPending{request.transfer_id, {offer}});
+    return &session;
+  }
   session.producer = std::make_unique<BatchProducer>(
       context_.loop, rate_limiter_, EpochPin(replica, position.epoch),
-      make_checkpoint_slice_writer(*replica, position.epoch));
+      make_checkpoint_slice_writer(*replica, position.epoch, section));
   return &session;
 }
 

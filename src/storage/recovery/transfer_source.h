@@ -32,6 +32,7 @@ class TransferSource {
     ServerId receiver;
     EpochPosition position;
     std::unique_ptr<BatchProducer> producer;  // Null after the last batch.
+    std::optional<EpochPin> offered_pin;      // Replaces `producer` in the session of an offer.
     MonotonicTime last_request_time;
     std::uint64_t produced_count = 0;
     std::string last_batch;
