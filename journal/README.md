@@ -149,6 +149,8 @@ figures are those of the commits that they describe; [docs/](../docs) has the cu
 - [An independent test of the input rules](design/input-rules-test.md)
 - [A gateway reaches the leader through a follower](design/leader-relay.md)
 - [Six voters for three zones](design/six-voters.md)
+- [Three sites](design/sites.md)
+- [Self-repair](design/self-repair.md)
 - [When a query stops waiting for a partition](design/stopped-partitions.md)
 - [Independent check of cluster version 4](design/independent-check-of-version-4.md)
 - [Independent check of hub aggregates and resource budgets](design/independent-check-of-aggregates-and-budgets.md)

@@ -49,7 +49,10 @@ Two queries time out on large merchants even at 50 checkouts/s, with half of the
 The events alone took 11 to 12 cores, so at 50/s an error of one core in that estimate is 25 ms per checkout. The p99 ratio of the largest merchant is 1.0 only because both p99 are the timeout.
 
 **Three runs of each rate were planned, and three of the six finished.** A restart, the run and the check took 135, 200 and 246 s, and then exceeded their limit of 300 s.
-The phases were not timed separately. A growing replay of the log at each restart would explain it, but is not confirmed.
+The phases were not timed separately. A later run with one partition of that size (2 million edges, two CPUs of a busy machine) showed the replay of the WAL as a cause:
+the checkpoint of 132 MB loaded in 0.8 s, but a restart took 4.6 s of CPU with 44 MB of WAL and 7.4 s with 80 MB. That is 80 ns per byte, nearly all in the ordinary apply path.
+A checkpoint starts only when the WAL below the horizon reaches 75% of the graph, and `checkpoint_max_wal_bytes` assumes a core for each replica; that machine had 32 for 180.
+The thresholds are unchanged: earlier checkpoints of the whole graph would cost the running cluster more than they save, and were not measured.
 
 ## Each query alone
 

@@ -523,6 +523,7 @@ twice a `max_log_bytes` of 64 or 256 MiB.
 | --- | --- |
 | `--scenarios` | A list of those below; by default all that the other options allow |
 | `--generated-layout` | The roles, failure domains and credentials that `config generate` plans for three hosts |
+| `--sites` | Like `--generated-layout`, with six hosts at three sites and a round trip of 30 ms between them |
 | `--recreate` | The cluster is created again from its configuration. A backup is restored into it while the clients run and all nodes are killed twice. |
 | `--bulk-loads` | Begins with an import by three processes, and ends with a divided backup and its restore into another partition count, while processes and nodes are killed. Every reply must show none or all rows of a load. |
 | `--tls` | TLS on every link, and tokens. Some requests have a missing, unknown, revoked or insufficient token. |
@@ -540,6 +541,7 @@ twice a `max_log_bytes` of 64 or 256 MiB.
 | `paused_partition`, `minority` | All replicas of a partition are paused; the leader, a gateway and a storage node are cut off. |
 | `restart_all`, `restart_without_partition`, `rolling_restart` | SIGKILL for all nodes, of which one partition's may return late; SIGTERM for one at a time |
 | `host_faults` | Each fault hits all nodes of a host. One host loses its disk while another is down. |
+| `site_loss`, `self_repair` | The leader's site is cut off. A host is down until its replicas are rebuilt, and then gets them back. |
 | `survivors` | One node of each role starts on its directory from before `--recreate`. |
 | `power_loss` | All nodes, all sequencers or all storage nodes lose the writes that they have not synced. |
 | `corruption` | Files of a sequencer and of two replicas get a flipped bit, a zeroed page or another file's contents, or are truncated or deleted. |

@@ -22,7 +22,7 @@ set. It recomputes the majorities whenever the catalog changes.
 a group of two, which tolerates no old disk.
 
 **A spare is not a declared role.** It is any node that would host no more replicas than the fullest one. With one replica per node,
-that is exactly an empty node; with several, a rebuild spreads over the emptier nodes and never overloads one.
+that is exactly an empty node; with several, a rebuild spreads over the emptier nodes and never overloads one. [Self-repair](self-repair.md) now goes further.
 
 ## Wrong guess
 

@@ -1,6 +1,6 @@
 # Copying a replica from several peers
 
-This design exists only in [commit 25a88fa](unreleased-work.md).
+The design and the measurements below are those of [commit 25a88fa](unreleased-work.md). [The port](#the-port) differs.
 
 ## Problem
 
@@ -43,3 +43,12 @@ queries/s and 4,200 events/s, with `retention_ms` 10,000. One run each, so the g
 
 At that rate a full-size replica would take 44 s. It was not measured, and the receiver's disk must sustain the rate. With the
 production profile, 317 MB from two peers took 2.4 s.
+
+## The port
+
+The later protocol had gained spill files, memory waits and slow-link rules, all per transfer. So each section is now an ordinary transfer with one batch in flight, and a peer sends up to four at once
+instead of using a window. All sections start together, so a slow peer is not relieved. Loading uses one thread. Any failure falls back to single peers, as does a cluster below version 4.
+
+- A copy from several peers may have the damage of any of them. Its [origin](../../src/rpc/dispute_messages.h) is then `kSeveralCopySources`, and its digest forms a majority with none until the samples have covered it.
+- Headers differ while only some replicas have built a hub's fragment. One of six copies in a history that splits hubs constantly fell back for that reason.
+- Under a rate limit per peer, the simulated copies take half as long; three tests that depend on a copy's duration had their rates halved.

@@ -117,7 +117,7 @@ None is written below that version. A field that a message gains is a `TrailingF
 
 | Data | Addition |
 | --- | --- |
-| Catalog, version 4 | The bulk load (`src/format/stored_load.h`), the merging hub, `has_suppressions`, the pending gap of epoch time, the sum of confirmed gaps, the count of destructive changes, and each definition's merge rule and drop |
+| Catalog, version 4 | The bulk load (`src/format/stored_load.h`), the merging hub, `has_suppressions`, the pending gap of epoch time, the sum of confirmed gaps, the count of destructive changes, each server's site and `awaits_replicas`, and each definition's merge rule and drop |
 | Log entry | The surcharge of its batches, at its end; the command `ChangeLoad`; the record tags `0xfe` and `0xff`, for the edge copies of a hub merge |
 | Record | Bit `0x40` of the operation is `if_exists`. Property `0xffff` of a node delete is its suppression. Operation 5, in backups, is a suppression's deadline. |
 | Checkpoint | Those deadlines, as the replicated property `0xffff`. A relative one has a bias of -2^52 (`src/model/suppression.h`). |
@@ -130,4 +130,4 @@ None is written below that version. A field that a message gains is a `TrailingF
 | Partial result of `stDev` | A boolean among the values announces their count, sum and sum of squares |
 | `identity` | A last line with the log's id |
 | Metadata | `stream-hash-bytes`, `load/activity`, `clock/last_offset`, an offset in `clock/unconfirmed`, `source/recovery/` and `source/unlisted-skips/` |
-| Messages | Types 63 and 69 (capacity), 66 to 68 (hub merges), 86 to 90 (relayed requests) and 112 to 117 (bulk loads); flag 4 of a sub-request (time offset); bit `0x40` of a scan cursor; a `Schema` with the prefix 4 |
+| Messages | Types 63 and 69 (capacity), 66 to 68 (hub merges), 86 to 90 (relayed requests) and 112 to 117 (bulk loads); flag 4 of a sub-request (time offset); bit `0x40` of a scan cursor; a `Schema` with the prefix 4; the site of `AddServer`; the sections and offers of a transfer; server 0 as the source of a copy |

@@ -8,7 +8,6 @@ is commit 25a88fa. The next commit returned to 93a4d2e, because 0.2.1 only fixed
 | --- | --- |
 | [Previews, direct reports, shared Raft rounds and entries in parts](epoch-latency.md) | They predate saved epochs and the sequencers' memory limits, and need new measurements. |
 | No empty epoch while epochs overlap | An acknowledgement now waits for the epoch that records the close. |
-| [A copy from several peers](parallel-replica-copy.md) | It lacks the spill file, the memory waits and the record of a copy's source. Its `CheckpointSection` and `CheckpointMerger` are merged, but no server uses them. |
 | [Kafka partitions shared among gateways](kafka-shared-partitions.md) | The reader has been rewritten since. |
 | The faster `group_table` | It lacks the fix of [WRONG-23](../bugs/WRONG-23-equal-values-and-accepted-differences.md). |
 | Its check of a frozen gateway's age, its link monitor and its batching of a gateway's view | 0.2.1 has other designs; see [WRONG-2](../bugs/WRONG-2-frozen-gateway.md). |

@@ -1,0 +1,42 @@
+# Three sites
+
+## Problem
+
+A payment network must outlive a data center. Failure domains already gave each of three zones a replica of every partition, but a zone was also the unit of
+independent clocks, and every timeout assumed that the next replica is as near as the first.
+
+## Placement
+
+| Option | Verdict |
+| --- | --- |
+| Read a `/` in `failure_domain` as `site/domain` | No format changes, but it changes the meaning of existing names. |
+| Use the failure domain as the site | A site then has no two independent witnesses. |
+| **A field `site`** | Chosen. It is in the catalog of cluster version 4. Messages and the storage servers' topology file keep their encoding. |
+
+One predicate serves replicas and voters: at least three sites, and a majority in none. A move may not increase the replica's neighbors in its site, which with three sites
+and three replicas keeps it there. Voters change one at a time, so each step is checked too: growing from 1+1+1 to 3+3+3 in the order of the ids passes through 3+1+1.
+The [quorum rule](six-voters.md) counts a site as one domain, because a site loses power as a whole.
+
+## What the simulation found
+
+`tests/simulation/site_test.cc` has 6 sequencers, 3 gateways and 9 storage servers, with 15 ms each way between sites. The times are simulated.
+
+| Finding | Change | Effect |
+| --- | --- | --- |
+| By design, a read that is 5 ms late makes a gateway avoid the replica for at least 100 ms, and the substitute is 30 ms away | The hedge still starts at 5 ms, but a local replica is avoided only once the other site has answered first. Other sites have their own hedge delay. | A stall of 15 ms delays no query by more than itself. |
+| After the leader's site was cut off, queries at the other sites took up to 145 ms in 24 of 60 seeds. A storage server left its silent sequencer after 400 ms, often for one in the lost site, and waited another 400 ms there. | It stays with a sequencer of its site for three more timeouts, and tries the others on a second link. | Under 10 ms in all 60 seeds. Acknowledgements resume after 547 to 653 ms instead of 838 to 924. |
+| A gateway whose reads were all long never returned to an avoided replica: it sent no trial for them, and a deferred trial did not count | Both now do. | Back within 300 ms after a stall of 100 ms. |
+
+**Wrong guess.** The 145 ms were first blamed on a new leader's old progress reports, which would mark healthy replicas as impaired. Ignoring that mark for local replicas changed no figure, and was removed.
+
+No timeout had to change. Witnesses are chosen from the gateway's site first, and one in another site never moves to the front of the list.
+
+## Real processes
+
+The kernel has no `netem`, so `tests/history/delayed_links.py` routes the packets between sites through a TUN device and a delaying process.
+With six hosts on a busy machine, acknowledgements resumed 0.54 and 0.56 s after the leader's site was cut off.
+
+## Not done
+
+Nothing ran on separate machines, or at the rates of the checkout target. The benchmark's `--sites` has no delay, because that process forwards too few packets.
+A traversal through a dead server's partitions pays one round trip for each hop; hops are not forwarded inside the other site.
