@@ -182,6 +182,8 @@ class ApplyBenchmark {
                divide_nanoseconds(server_.verify_indexes(), element_count));
     fmt::print("graph hash: {:.1f} ns per element\n",
                divide_nanoseconds(server_.hash_graphs(), element_count));
+    fmt::print("checkpoint: {:.1f} ns per element\n",
+               divide_nanoseconds(server_.encode_checkpoints(), element_count));
   }
 
   void print_costs(std::string_view title, std::uint64_t event_count) {

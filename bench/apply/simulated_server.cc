@@ -97,6 +97,15 @@ Duration SimulatedServer::hash_graphs() const {
   return get_thread_cpu_time() - start_time;
 }
 
+Duration SimulatedServer::encode_checkpoints() const {
+  const Duration start_time = get_thread_cpu_time();
+  for (const auto& partition : partitions_) {
+    for (CheckpointWriter writer(*partition, partition->get_applied_epoch()); !writer.is_done();)
+      writer.write_chunk(kBackgroundStepBudget);
+  }
+  return get_thread_cpu_time() - start_time;
+}
+
 // An empty string ends the chunks of a replica.
 void SimulatedServer::write_checkpoints(const std::filesystem::path& path) const {
   std::ofstream file(path, std::ios::binary);

@@ -34,6 +34,7 @@ class SimulatedServer {
   // These run one pass over all replicas, and return its CPU time.
   Duration verify_indexes();
   Duration hash_graphs() const;
+  Duration encode_checkpoints() const;
 
   void write_checkpoints(const std::filesystem::path& path) const;
   // Replaces the replicas with those of write_checkpoints.

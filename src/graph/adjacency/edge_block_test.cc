@@ -2,6 +2,8 @@
 
 #include <gtest/gtest.h>
 
+#include <cmath>
+
 #include "graph/adjacency/edge_tree.h"
 
 namespace epochgraph::graph_internal {
@@ -105,6 +107,52 @@ TEST_F(EdgeBlockTest, StoresEveryCombinationOfLeadingColumns) {
     const EdgeBlock* copy = EdgeBlock::read_block(reader, arena_);
     ASSERT_EQ(copy == nullptr, block->has_insert_epochs());
     if (copy != nullptr) expect_rows(*copy, rows);
+  }
+}
+
+TEST_F(EdgeBlockTest, LeavesRoomForLikelyValues) {
+  const auto can_encode_after = [&](auto make_value, std::int64_t value) {
+    std::vector<EdgeRow> rows;
+    for (std::int64_t id = 0; id < 20; ++id)
+      rows.push_back(make_row({id, kWideLow, 0}, {}, Cell::make_value(make_value(id))));
+    EncodedRow encoded;
+    return create_block(rows)->try_encode_row(
+        make_row({1, kWideLow, 0}, {}, Cell::make_value(value)), encoded);
+  };
+  constexpr std::int64_t kRandomBase = std::int64_t{1} << 62;
+  const auto make_random_bits = [](std::int64_t id) {
+    return kRandomBase + (id + 6) * (kRandomBase / 32);
+  };
+  EXPECT_TRUE(can_encode_after(make_random_bits, kRandomBase));
+  EXPECT_TRUE(can_encode_after([](std::int64_t) { return 0; }, 1));
+}
+
+TEST_F(EdgeBlockTest, FindsKeysAmongTimesAndTheirTies) {
+  for (const std::int64_t untimed_count : {0, 7}) {
+    RowBuffer buffer;
+    buffer.reset_rows(kValueColumn + 1, kValueColumn);
+    std::vector<EdgeKey> keys;
+    for (std::int64_t index = 0; index < 100; ++index) {
+      // The runs of equal times have from 1 to 19 rows, and two rows share each id.
+      const auto time = static_cast<std::int64_t>(2 * std::floor(std::sqrt(index)));
+      const EdgeRow row = make_row({kWideLow + index / 2 * 2, 2 * index, 0}, {},
+                                   index < untimed_count ? Cell{} : Cell::make_value(time));
+      buffer.insert_row(buffer.get_row_count(), row);
+      keys.push_back(get_row_key(row, kValueColumn));
+    }
+    const EdgeBlock& block = *EdgeBlock::create_block(buffer, 0, keys.size(), arena_);
+    for (std::size_t index = 0; index < keys.size(); ++index) {
+      EXPECT_EQ(block.find_row(keys[index]), index);
+      EXPECT_EQ(block.find_row(keys[index].get_successor()), std::nullopt);
+      for (const auto field : {&EdgeKey::time, &EdgeKey::id, &EdgeKey::neighbor_low}) {
+        for (const std::int64_t offset : {0, 1}) {
+          EdgeKey key = keys[index];
+          key.*field += offset;
+          EXPECT_EQ(block.find_lower_bound(key),
+                    std::ranges::lower_bound(keys, key) - keys.begin());
+        }
+      }
+    }
   }
 }
 

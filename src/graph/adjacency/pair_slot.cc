@@ -133,13 +133,11 @@ void PairSlot::visit_values_descending(std::int64_t code, Visitor visitor,
   }
 }
 
-std::optional<std::int64_t> PairSlot::guess_value(std::int64_t code, bool is_greatest) const {
+std::optional<std::int64_t> PairSlot::guess_value(std::int64_t code) const {
   if (!is_packed()) return std::nullopt;
   const PackedPairs& array = *get_unverified_array();
-  const std::size_t offset = is_greatest ? 1 : 0;
-  const std::size_t index =
-      array.find_lower_bound({code + static_cast<std::int64_t>(offset), kMinCell}) - offset;
-  if (index >= array.get_entry_count()) return std::nullopt;
+  const std::size_t index = array.find_lower_bound({code, kMinCell});
+  if (index == array.get_entry_count()) return std::nullopt;
   const Entry entry = array.get_entry(index);
   return entry.code == code ? std::optional(entry.value) : std::nullopt;
 }

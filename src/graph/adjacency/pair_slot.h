@@ -44,9 +44,8 @@ class PairSlot {
     if (!is_packed()) return get_tree().prefetch_root();
     prefetch_bytes(get_unverified_array(), bits_ >> kSizeShift);
   }
-  // A hint for prefetching, since it verifies no checksum: the least or the greatest value of
-  // `code`, or nullopt.
-  std::optional<std::int64_t> guess_value(std::int64_t code, bool is_greatest) const;
+  // The least value of `code`, or nullopt. Only a hint for prefetching: it verifies no checksum.
+  std::optional<std::int64_t> guess_value(std::int64_t code) const;
 
  private:
   // An EdgeTree never has this bit. The top bits then hold the array's size.

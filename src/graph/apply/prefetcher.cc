@@ -24,23 +24,26 @@ void visit_indexes(const PrefetchTarget& target, Visitor visitor) {
 void find_edge_time(PrefetchTarget& target) {
   const std::int64_t code = ListIndex::make_id_entry(target.edge).code;
   target.edge.time =
-      target.index->get_id_index().find_slot(code).guess_value(code, false).value_or(kNoTime);
+      target.index->get_id_index().find_slot(code).guess_value(code).value_or(kNoTime);
 }
 
 }  // namespace
 
-void TreeDescent::start_descent(EdgeTree tree) {
+void TreeDescent::start_descent(EdgeTree tree, bool is_removal) {
   tree.prefetch_root();
   branch = tree.is_branch() ? tree.get_branch() : nullptr;
   has_children = false;
-  if (branch == nullptr) Arena::prefetch_slab(tree.get_address());  // A write may move the block.
+  // An insert may move the block.
+  if (branch == nullptr && !is_removal) Arena::prefetch_slab(tree.get_address());
 }
 
-bool TreeDescent::advance_descent(const EdgeKey& key, bool needs_ranges) {
+bool TreeDescent::advance_descent(const EdgeKey& key, bool is_removal) {
   if (branch == nullptr) return false;
   if (std::exchange(has_children, true)) {
-    start_descent(needs_ranges ? prefetch_child(*branch, key)
-                               : branch->children[branch->find_child(key)].tree);
+    // A removal leaves the ranges unchanged.
+    start_descent(
+        is_removal ? branch->children[branch->find_child(key)].tree : prefetch_child(*branch, key),
+        is_removal);
   } else {
     prefetch_children(*branch);
   }
@@ -64,7 +67,8 @@ void advance_prefetch(PrefetchTarget& target) {
     case Stage::kRoot: {
       const NodeRecord* record = target.table->find_record(target.node);
       const AdjacencyList* list = record != nullptr ? record->find_list(*target.list) : nullptr;
-      target.list_descent.start_descent(list != nullptr ? list->tree : EdgeTree());
+      target.list_descent.start_descent(list != nullptr ? list->tree : EdgeTree(),
+                                        target.is_removal);
       target.stage = target.list_descent.branch != nullptr ? Stage::kListIndex : Stage::kDone;
       return;
     }
@@ -72,7 +76,7 @@ void advance_prefetch(PrefetchTarget& target) {
       target.index = target.list_descent.branch->list_index;
       target.stage = target.index != nullptr ? Stage::kIndexDirectories : Stage::kTree;
       if (target.index != nullptr) prefetch_bytes(target.index, sizeof(ListIndex));
-      target.list_descent.advance_descent(target.edge, !target.is_removal);
+      target.list_descent.advance_descent(target.edge, target.is_removal);
       return;
     case Stage::kIndexDirectories:
       visit_indexes(target, [](const HashedPairSet& set, std::int64_t code) {
@@ -93,7 +97,7 @@ void advance_prefetch(PrefetchTarget& target) {
       find_edge_time(target);
       [[fallthrough]];
     case Stage::kTree:
-      target.list_descent.advance_descent(target.edge, !target.is_removal);
+      target.list_descent.advance_descent(target.edge, target.is_removal);
       target.stage = target.list_descent.branch != nullptr ? Stage::kTree : Stage::kDone;
       return;
     case Stage::kDone:

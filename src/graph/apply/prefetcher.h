@@ -13,9 +13,9 @@ namespace epochgraph::graph_internal {
 
 // The way from the root of an EdgeTree to the block of one key.
 struct TreeDescent {
-  void start_descent(EdgeTree tree);
+  void start_descent(EdgeTree tree, bool is_removal);
   // Prefetches the next link. Returns false if there is none.
-  bool advance_descent(const EdgeKey& key, bool needs_ranges);
+  bool advance_descent(const EdgeKey& key, bool is_removal);
 
   EdgeBranch* branch = nullptr;
   bool has_children = false;  // The children of `branch` have been prefetched.

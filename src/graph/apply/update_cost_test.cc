@@ -256,6 +256,26 @@ TEST_F(UpdateCostTest, HotListEqualsReferenceAtEveryRetainedEpoch) {
   }
 }
 
+TEST_F(UpdateCostTest, InsertsIntoABusyBlockNeedNoUndoRecords) {
+  constexpr std::int64_t kEpochCount = 100;
+  constexpr std::int64_t kInsertsPerEpoch = 1000;
+  // The ids of the first epoch are new, so its blocks begin without insert epochs.
+  for (std::int64_t index = 0; index < kEpochCount * kInsertsPerEpoch;) {
+    upsert_edge(-index, make_count(1));
+    if (++index % kInsertsPerEpoch == 0) commit_epoch();
+  }
+  EXPECT_LE(partition_->get_statistics().version_bytes, 256U << 10);
+  for (const std::int64_t epoch : {1, 2, 50}) {
+    std::int64_t edge_count = 0;
+    scan_edges(Epoch(static_cast<std::uint64_t>(epoch)), [&](const EdgeView& edge) {
+      ++edge_count;
+      EXPECT_GT(edge.get_id().bits, -epoch * kInsertsPerEpoch);
+      return true;
+    });
+    EXPECT_EQ(edge_count, epoch * kInsertsPerEpoch);
+  }
+}
+
 TEST_F(UpdateCostTest, CheckpointChunksAreBoundedByBytes) {
   upsert_node(make_text(large_text_));
   for (int id = 0; id < 128; ++id) {

@@ -45,7 +45,9 @@ void TombstoneSet::Generation::grow_table() {
   std::vector<std::uint8_t> has_slot(sequence.size() + 1);
   for (const std::uint32_t slot : table) has_slot[slot & kSlotIndexMask] = 1;
   table.assign(4 * table.size(), 0);
+  constexpr std::size_t kPrefetchDistance = 16;
   for (std::size_t index = 0; index < sequence.size(); ++index) {
+    prefetch_slot(sequence[std::min(index + kPrefetchDistance, sequence.size() - 1)].key);
     if (has_slot[index + 1] != 0) add_to_table(sequence[index].key.low, index);
   }
 }

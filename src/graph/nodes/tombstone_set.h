@@ -78,7 +78,7 @@ class TombstoneSet {
   // Prefetches what add_tombstone writes.
   void prefetch_insertion(const NodeKey& key) const {
     prefetch_filter(key);
-    prefetch_bytes(&pending_.table[scale_hash(compute_hash(key.low), pending_.table.size())], 1);
+    pending_.prefetch_slot(key);
   }
   // The position of the tombstone or range tombstone that deleted row `index`, or kNever.
   UndoPosition find_death(const ListId& list, const EdgeBlock& block, std::size_t index) const {
@@ -100,6 +100,9 @@ class TombstoneSet {
     UndoPosition find_tombstone(const NodeKey& key, UndoPosition begin) const;
     void add_to_table(std::uint64_t key_low, std::size_t sequence_index);
     void grow_table();
+    void prefetch_slot(const NodeKey& key) const {
+      prefetch_bytes(&table[scale_hash(compute_hash(key.low), table.size())], 1);
+    }
 
     std::deque<Tombstone> sequence;  // By position.
     // Finds a key's first tombstone by linear probing. A slot is 0, or 1 + an index of `sequence`
