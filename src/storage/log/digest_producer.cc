@@ -5,11 +5,10 @@
 namespace epochgraph::storage {
 namespace {
 
-// These three determine the sample, so a change needs a new cluster version. The rounds cover
+// These two determine the sample, so a change needs a new cluster version. The rounds cover
 // a partition of any size in 34 minutes.
 constexpr std::uint64_t kRoundSeconds = 4;
-constexpr std::uint64_t kMinSampleElementCount = 8'000;
-constexpr std::uint64_t kMinSampleElementCountBeforeVersion4 = 50'000;
+constexpr std::uint64_t kMinSampleElementCount = 50'000;
 
 // A sample takes at most about a sixth of a thread while it is being hashed.
 constexpr WorkBudget kSliceBudget = 10'000;
@@ -44,13 +43,9 @@ void DigestProducer::handle_digest_epoch(const Replica& replica) {
       !std::ranges::all_of(snapshot.get_catalog()->split_nodes, has_fragment)) {
     return;
   }
-  const std::uint64_t min_element_count =
-      snapshot.get_catalog()->cluster_version < kFourthClusterVersion
-          ? kMinSampleElementCountBeforeVersion4
-          : kMinSampleElementCount;
   jobs_.push_back(
       std::make_shared<HashJob>(replica_set_.get_replicas().at(replica.get_id()), snapshot,
-                                GraphSample{second / kRoundSeconds, min_element_count}));
+                                GraphSample{second / kRoundSeconds, kMinSampleElementCount}));
   if (jobs_.size() == 1) start_slices();
 }
 

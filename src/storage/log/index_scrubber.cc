@@ -8,8 +8,7 @@ namespace {
 // As for the samples of the graph hash, 512 rounds cover a partition of any size.
 constexpr Duration kRoundInterval = 4s;
 constexpr std::uint64_t kMaxRoundCount = 512;
-// Shared by a server's replicas, so that the CPU time does not grow with their number.
-constexpr std::uint64_t kMinRoundElementCount = 60'000;
+constexpr std::uint64_t kMinRoundElementCount = 20'000;
 
 constexpr WorkBudget kSliceBudget = 10'000;
 constexpr int kSlicesPerTask = 4;
@@ -43,8 +42,7 @@ void IndexScrubber::start_round() {
     if (!replica->is_serving()) continue;
     const PartitionStatistics statistics = replica->lock_partition()->get_statistics();
     const std::uint64_t element_count = statistics.node_count + statistics.half_edge_count;
-    const std::uint64_t min_count = kMinRoundElementCount / replica_set_.get_replicas().size();
-    jobs_.push_back({replica, std::max(min_count, element_count / kMaxRoundCount + 1)});
+    jobs_.push_back({replica, std::max(kMinRoundElementCount, element_count / kMaxRoundCount + 1)});
   }
   start_slices();
 }
