@@ -134,10 +134,9 @@ void StatementRunner::continue_execution(std::uint64_t id, Run& run) {
 
 void StatementRunner::run_slice(std::uint64_t id, Run& run) {
   QueryExecution& execution = *run.execution;
+  MonotonicTime start_time = loop_.get_time();
+  const MonotonicTime end_time = start_time + kMaxStartDuration;
   for (int round_count = 1;; ++round_count) {
-    const MonotonicTime start_time = loop_.get_time();
-    if (round_count > 1 && (round_count > kMaxLocalRoundCount || is_iteration_full(start_time)))
-      return queue_ready_run(id, run, start_time);
     const ExecutionState state =
         execution.run(run.phase == Phase::kLowRunning ? kLowPriorityBudget : kInteractiveBudget);
     const MonotonicTime now = loop_.get_time();
@@ -147,6 +146,9 @@ void StatementRunner::run_slice(std::uint64_t id, Run& run) {
     const NextStep step = handle_slice_end(id, run, execution, state, run.task.plan, now);
     if (step == NextStep::kRunSlice) post_slice(id, run);
     if (step != NextStep::kProcessReplies) return;
+    start_time = loop_.get_time();
+    if (round_count == kMaxLocalRoundCount || start_time >= end_time)
+      return queue_ready_run(id, run, start_time);
   }
 }
 

@@ -134,7 +134,7 @@ WorkBudget ReadService::get_iteration_budget() const {
 bool ReadService::try_admit_read(const AcceptedRead& read, bool joins_batch) {
   if (is_epoch_pending(read.request)) return false;
   if (iteration_work_ < get_iteration_budget() && backlog_.is_empty()) {
-    if (iteration_work_ == 0) context_.loop.defer_task([this] { iteration_work_ = 0; });
+    if (iteration_work_ == 0) context_.loop.defer_task([this] { finish_iteration(); });
     iteration_work_ += start_read(read, joins_batch);
   } else if (backlog_.try_push_read(read)) {
     ++metrics_.backlogged_read_count;
@@ -143,6 +143,14 @@ bool ReadService::try_admit_read(const AcceptedRead& read, bool joins_batch) {
     replier_.send_refusal(read, ReadStatus::kOverloaded);
   }
   return true;
+}
+
+// With only the scheduler's one slice per iteration, reads that have started would starve behind
+// new ones whenever iterations are long. Their replies also join this iteration's writes.
+void ReadService::finish_iteration() {
+  WorkBudget slice_count = std::exchange(iteration_work_, 0) / kReadSliceBudget;
+  for (; slice_count > 0 && scheduler_.has_short_reads(); --slice_count)
+    scheduler_.run_short_slice();
 }
 
 void ReadService::run_backlog() {

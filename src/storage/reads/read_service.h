@@ -47,6 +47,8 @@ class ReadService final : public LocalReader {
   // Starts the read, or adds it to the backlog. Returns false, without a reply, if it should wait
   // for its epoch.
   bool try_admit_read(const AcceptedRead& read, bool joins_batch = false);
+  // Gives the interactive reads in `scheduler_` as much work as the new reads have had.
+  void finish_iteration();
   void run_backlog();
   // Both return their work.
   WorkBudget start_backlogged_reads(WorkBudget budget);
