@@ -46,6 +46,11 @@ SimulatedCluster::SimulatedCluster(Simulator& simulator, History& history,
       settings_(std::move(settings)) {
   Catalog catalog = *catalog_;
   catalog.cluster_version = settings_.initial_version;
+  if (settings_.has_colocated_gateways) {
+    for (ServerDescriptor& server : catalog.topology.servers)
+      server.is_gateway |= server.is_storage;
+    topology_ = catalog.topology;
+  }
   if (settings_.has_paired_sequencers) {
     std::vector<ServerDescriptor>& servers = catalog.topology.servers;
     for (std::uint32_t index = 3; index < shape.sequencer_count; ++index)
@@ -162,18 +167,20 @@ void SimulatedCluster::restart_server(ServerId id) {
   Status status;
   if (descriptor.is_sequencer) {
     status = (sequencers_[id] = &server.add_role<Sequencer>(settings_.sequencer))->start();
-  } else if (descriptor.is_gateway) {
+  } else if (descriptor.is_storage) {
+    status = (storage_servers_[id] = &server.add_role<StorageServer>(settings_.storage))->start();
+  }
+  if (status && descriptor.is_gateway) {
     status = (gateways_[id] = &server.add_role<Gateway>(settings_.gateway))->start();
     server.add_role<HeadroomReporter>(*gateways_[id]);
-  } else {
-    status = (storage_servers_[id] = &server.add_role<StorageServer>(settings_.storage))->start();
   }
   workers_[id].clear();
   if (!status) return context.loop.stop_with_failure(status.get_error().message);
   if (descriptor.is_gateway && gateway_start_handler_) gateway_start_handler_(id);
   if (descriptor.is_sequencer || settings_.max_worker_count == 0) return;
-  const MainRoles roles = descriptor.is_gateway ? MainRoles{.gateway = gateways_[id]}
-                                                : MainRoles{.storage = storage_servers_[id]};
+  MainRoles roles;
+  if (descriptor.is_gateway) roles.gateway = gateways_[id];
+  if (descriptor.is_storage) roles.storage = storage_servers_[id];
   for (auto count = simulator_.random.draw_integer(0, settings_.max_worker_count); count > 0;
        --count)
     workers_[id].push_back(

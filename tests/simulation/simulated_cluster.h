@@ -19,6 +19,7 @@ struct ClusterSettings {
   StorageSettings storage;
   GatewaySettings gateway;
   ClusterVersion initial_version = kNewestClusterVersion;
+  bool has_colocated_gateways = false;  // Every storage server is also a gateway.
   // Five or six sequencers are then in three failure domains, as on three hosts.
   bool has_paired_sequencers = false;
   std::int64_t max_worker_count = 0;        // Each process draws its own count.

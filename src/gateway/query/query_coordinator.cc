@@ -332,7 +332,7 @@ void QueryCoordinator::continue_statements(std::uint64_t id, Request& request, s
     const std::size_t count = ++request.unfinished_count;
     statement.started_plan = statement.plan;
     const MonotonicTime deadline = request.get_deadline(statement);
-    if (statement.timeout) schedule_expiry(deadline, now);
+    if (statement.timeout) schedule_expiry(std::max(deadline, now), now);
     const std::uint64_t run_id =
         runner_.start_statement({id, index, std::move(statement.plan), statement.parameters,
                                  snapshot, deadline, max_silence, &statement.usage},

@@ -17,6 +17,9 @@ constexpr Duration kMaxReadySliceDuration = 2ms;
 constexpr int kMaxLocalRoundCount = 16;
 constexpr Duration kSlotPollInterval = 10ms;
 constexpr std::size_t kMaxIdleExecutionCount = 2048;
+// An execution keeps the buffers of its subqueries, so fewer are pooled after a plan with many.
+constexpr std::size_t kMaxSmallSubplanCount = 16;
+constexpr std::size_t kMaxLargeIdleExecutionCount = 128;
 constexpr std::size_t kMaxRetainedReadIdCount = 256;
 constexpr std::array kInteractiveClasses{CostClass::kCheap, CostClass::kUnknown,
                                          CostClass::kCostly};
@@ -327,7 +330,9 @@ void StatementRunner::release_run(std::uint64_t id, Run& run) {
   if (run.execution) {
     metrics_.round_count += run.execution->get_counters().round_count;
     run.execution->clear();
-    recycle_execution(std::move(run.execution));
+    const bool is_large = run.task.plan->subplans.size() > kMaxSmallSubplanCount;
+    recycle_execution(std::move(run.execution),
+                      is_large ? kMaxLargeIdleExecutionCount : kMaxIdleExecutionCount);
   }
   metrics_.edge_count += run.edge_count;
   if (run.task.usage != nullptr) run.task.usage->edge_count += run.edge_count;
@@ -340,12 +345,13 @@ void StatementRunner::release_run(std::uint64_t id, Run& run) {
   schedule_admission();
 }
 
-void StatementRunner::recycle_execution(std::unique_ptr<QueryExecution> execution) {
+void StatementRunner::recycle_execution(std::unique_ptr<QueryExecution> execution,
+                                        std::size_t max_idle_count) {
   if (!execution->free_garbage(kLowPriorityBudget)) {
-    loop_.post_background_task([this, execution = std::move(execution)]() mutable {
-      recycle_execution(std::move(execution));
+    loop_.post_background_task([this, execution = std::move(execution), max_idle_count]() mutable {
+      recycle_execution(std::move(execution), max_idle_count);
     });
-  } else if (idle_executions_.size() < kMaxIdleExecutionCount) {
+  } else if (idle_executions_.size() < max_idle_count) {
     idle_executions_.push_back(std::move(execution));
   }
 }

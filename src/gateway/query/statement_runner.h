@@ -151,7 +151,7 @@ class StatementRunner final : private ReadListener {
   void finish_run(std::uint64_t id, Run& run, Result<StatementResult> result);
   void record_execution(const Run& run, MonotonicTime now);
   void release_run(std::uint64_t id, Run& run);
-  void recycle_execution(std::unique_ptr<QueryExecution> execution);
+  void recycle_execution(std::unique_ptr<QueryExecution> execution, std::size_t max_idle_count);
   Run& get_run(std::uint64_t id);
   void set_phase(Run& run, Phase phase);
   void schedule_admission();

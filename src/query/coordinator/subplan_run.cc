@@ -10,7 +10,9 @@ constexpr std::size_t kTypicalRecordBytes = 14;
 
 // What a child run takes besides its object and its frame, for a few operators.
 constexpr std::size_t kChildBufferBytes = 4096;
-// A pooled run keeps its children only for this many subplans.
+// A pooled run keeps its children for the first count of subplans, and for up to the second while
+// its plans have that many.
+constexpr std::size_t kMinRetainedMemoCount = 16;
 constexpr std::size_t kMaxRetainedMemoCount = 64;
 
 void release_sink(std::unique_ptr<Sink>& sink) {
@@ -37,7 +39,10 @@ void SubplanRun::clear() {
     memo.is_running = false;
   }
   used_memos_.clear();
-  if (memos_.size() > kMaxRetainedMemoCount) memos_ = std::vector<SubqueryMemo>();
+  if (memos_.size() > kMinRetainedMemoCount &&
+      memos_.size() > std::min(kMaxRetainedMemoCount, context_.plan->subplans.size())) {
+    memos_ = std::vector<SubqueryMemo>();
+  }
   child_memory_.release_all();
   running_child_count_ = 0;
   current_reply_ = nullptr;
