@@ -107,11 +107,19 @@ struct ReadCancel {
   std::uint64_t request_id = 0;
 };
 
-// Sent once when a request continues in the background. The replica is alive and working, so the
+struct ReadUsage {
+  std::chrono::nanoseconds cpu_time{};
+  std::uint64_t edge_count = 0;
+};
+
+// Sent when a request continues in the background. The replica is alive and working, so the
 // gateway does not hedge the request merely because it is slow.
 struct ReadDeferred {
   static constexpr MessageType kType = MessageType::kReadDeferred;
   std::uint64_t request_id = 0;
+  // Since cluster version 4, the message is repeated with the request's usage so far, which the
+  // gateway would otherwise never learn if the query times out.
+  TrailingField<ReadUsage> usage;
 };
 
 // Sent once when a request for a closed epoch waits, because this replica has not applied it yet. A

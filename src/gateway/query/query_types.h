@@ -54,7 +54,7 @@ struct Statement {
   std::optional<Duration> timeout;
 };
 
-// What a statement has used so far. A sub-request counts once its reply has arrived.
+// What a statement has used. A cancelled sub-request counts up to its last ReadDeferred.
 struct StatementUsage {
   Duration cpu_time{};  // Of its execution, on the gateway and on storage servers.
   std::uint64_t edge_count = 0;

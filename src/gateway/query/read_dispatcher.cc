@@ -4,6 +4,7 @@
 
 #include "base/hash.h"
 #include "base/query_isolation.h"
+#include "gateway/query/query_types.h"
 #include "rpc/local_reader.h"
 #include "rpc/status_messages.h"
 
@@ -51,8 +52,8 @@ auto* find_attempt(Attempts& attempts, ServerId server) {
 }
 
 void add_cpu_time(const ReadParameters& parameters, const ReadReply& reply) {
-  if (parameters.cpu_time != nullptr && reply.trailer.value)
-    *parameters.cpu_time += reply.trailer.value->cpu_time;
+  if (parameters.usage != nullptr && reply.trailer.value)
+    parameters.usage->cpu_time += reply.trailer.value->cpu_time;
 }
 
 }  // namespace
@@ -73,9 +74,8 @@ void ReadDispatcher::start() {
   Messenger& messenger = context_.messenger;
   messenger.register_handler<ReadReply>(
       [this](ServerId sender, ReadReply&& reply) { handle_reply(sender, reply); });
-  messenger.register_handler<ReadDeferred>([this](ServerId sender, ReadDeferred&& message) {
-    handle_deferral(sender, message.request_id);
-  });
+  messenger.register_handler<ReadDeferred>(
+      [this](ServerId sender, ReadDeferred&& message) { handle_deferral(sender, message); });
   messenger.register_handler<ReadHeld>(
       [this](ServerId sender, ReadHeld&& message) { handle_hold(sender, message.request_id); });
   messenger.register_connection_loss_handler(
@@ -375,12 +375,14 @@ void ReadDispatcher::handle_refusal(std::uint64_t read_id, Read& read, Attempt& 
   check_read(read_id, read, now);
 }
 
-void ReadDispatcher::handle_deferral(ServerId sender, std::uint64_t read_id) {
+void ReadDispatcher::handle_deferral(ServerId sender, const ReadDeferred& message) {
+  const std::uint64_t read_id = message.request_id;
   record_activity(sender, context_.loop.get_time());
   Read* read = reads_.find_object(read_id);
   if (Attempt* attempt = read == nullptr ? nullptr : find_attempt(read->attempts, sender)) {
     attempt->state = AttemptState::kDeferred;
     attempt->was_deferred = true;
+    attempt->usage = message.usage.value.value_or(attempt->usage);
     attempt->retry_time = MonotonicTime::max();
     read->is_stalled = false;
   } else {
@@ -574,6 +576,10 @@ void ReadDispatcher::release_read(std::uint64_t read_id, Read& read) {
   // After a long wait, the other replicas probably have the read in their backlogs.
   const bool is_late = read.watch_time && poll_time_ - *read.watch_time >= kResendDelay;
   for (const Attempt& attempt : read.attempts) {
+    if (StatementUsage* usage = read.parameters.usage) {
+      usage->cpu_time += attempt.usage.cpu_time;
+      usage->edge_count += attempt.usage.edge_count;
+    }
     if (attempt.was_deferred || (is_late && attempt.state != AttemptState::kRefused)) {
       context_.messenger.send_message(attempt.server, ReadCancel{read_id});
     }

@@ -24,6 +24,7 @@
 namespace epochgraph {
 
 class ReadListener;
+struct StatementUsage;
 
 struct ReadParameters {
   ReadListener* listener = nullptr;
@@ -38,8 +39,8 @@ struct ReadParameters {
   Duration max_silence = Duration::max();
   // The read may use partial aggregates, so the other replicas get a sample of such reads too.
   bool warms_replicas = false;
-  // If set, it is increased by the time that replicas report for the read.
-  Duration* cpu_time = nullptr;
+  // If set, it is increased by what replicas report, except for the edges that a payload counts.
+  StatementUsage* usage = nullptr;
 };
 
 // Gets the payload of a reply from this server's own replica. It must not call the dispatcher.
@@ -101,6 +102,7 @@ class ReadDispatcher {
     bool is_declined = false;
     bool was_deferred = false;  // The replica may still run it, whatever the state.
     bool is_expired = false;    // The server has answered kExpired.
+    ReadUsage usage;            // From the last ReadDeferred.
   };
   struct Read {
     ReadParameters parameters;
@@ -147,7 +149,7 @@ class ReadDispatcher {
                      MonotonicTime now);
   void handle_refusal(std::uint64_t read_id, Read& read, Attempt& attempt, ReadStatus status,
                       MonotonicTime now);
-  void handle_deferral(ServerId sender, std::uint64_t read_id);
+  void handle_deferral(ServerId sender, const ReadDeferred& message);
   void handle_hold(ServerId sender, std::uint64_t read_id);
   void handle_connection_loss(ServerId peer);
   void schedule_check(MonotonicTime now);

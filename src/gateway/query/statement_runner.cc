@@ -208,7 +208,7 @@ Result<bool> StatementRunner::start_reads(std::uint64_t id, Run& run, QueryExecu
       .deadline = run.task.deadline,
       .max_silence = run.task.max_silence,
       .warms_replicas = !is_expensive && !run.task.plan->edge_folds.empty(),
-      .cpu_time = run.task.usage != nullptr ? &run.task.usage->cpu_time : nullptr};
+      .usage = run.task.usage};
   bool are_replies_due = false;
   bool has_local_reply = false;
   const auto add_local_reply = [&](std::string_view payload) {

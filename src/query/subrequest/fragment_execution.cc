@@ -116,6 +116,7 @@ class FragmentExecution::Implementation final : public PipelineHost {
   WorkBudget get_slice_work() const { return slice_budget_ - remaining_budget_; }
   const Error* find_decline_reason() const { return decline_reason_.get(); }
   std::string_view get_reply() const { return reply_; }
+  std::uint64_t get_edge_count() const { return context_.edge_count; }
 
  private:
   enum class Phase : std::uint8_t { kLoading, kRunning, kSelectingGroups, kEncoding, kFreeing };
@@ -480,6 +481,9 @@ bool FragmentExecution::is_blocked() const { return implementation_->is_blocked(
 WorkBudget FragmentExecution::get_slice_work() const { return implementation_->get_slice_work(); }
 const Error* FragmentExecution::find_decline_reason() const {
   return implementation_->find_decline_reason();
+}
+std::uint64_t FragmentExecution::get_edge_count() const {
+  return implementation_->get_edge_count();
 }
 std::string_view FragmentExecution::get_reply() const { return implementation_->get_reply(); }
 void FragmentExecution::clear() {

@@ -77,6 +77,8 @@ class FragmentExecution {
   // After run() returned true. Null unless this replica cannot serve the sub-request although
   // another may: it lacks an index or the fragment of a split node, or compiles another plan.
   const Error* find_decline_reason() const;
+  // The edges that the sub-request has read so far.
+  std::uint64_t get_edge_count() const;
   // After run() returned true. Valid until start() or clear().
   std::string_view get_reply() const;
   // Releases the plan, the rows and large buffers.

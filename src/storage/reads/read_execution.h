@@ -62,7 +62,8 @@ class ReadExecution final : private PartitionProvider {
   WorkBudget get_slice_work() const { return slice_work_; }
   // The callers time the slices.
   void add_cpu_time(Duration duration) { cpu_time_ += duration; }
-  Duration get_cpu_time() const { return cpu_time_; }
+  // Only for ReadKind::kQuery does it have a meaningful `edge_count`.
+  ReadUsage get_usage() const { return {cpu_time_, fragment_.get_edge_count()}; }
 
  private:
   const Partition* find_partition(PartitionId id, Epoch epoch) override;

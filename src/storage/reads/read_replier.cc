@@ -1,5 +1,8 @@
 #include "storage/reads/read_replier.h"
 
+#include <algorithm>
+#include <bit>
+
 #include "base/query_isolation.h"
 #include "query/subrequest/hop_forwarding.h"
 
@@ -9,11 +12,14 @@ namespace {
 constexpr std::size_t kMaxUnsentBytes = std::size_t{64} << 20;
 // Smaller replies are sent to a full connection too, once their read has started.
 constexpr std::size_t kLargeReplyBytes = 64 << 10;
+// In slices: about a millisecond.
+constexpr std::uint64_t kMinReportInterval = 16;
+constexpr std::uint64_t kReportsPerDoubling = 8;
 
 ReadReply make_result(const ReadExecution& execution, std::string_view payload) {
   ReadReply reply{.payload = payload};
   if (execution.get_catalog().cluster_version >= kFourthClusterVersion)
-    reply.trailer.value = {.cpu_time = execution.get_cpu_time()};
+    reply.trailer.value = {.cpu_time = execution.get_usage().cpu_time};
   return reply;
 }
 
@@ -80,6 +86,20 @@ bool ReadReplier::try_forward_rows(const ReadExecution& execution) {
   metrics_.forwarded_read_count += branch_count;
   send_reply(read, std::move(reply));
   return true;
+}
+
+void ReadReplier::report_usage(const ReadExecution& execution) {
+  const auto slice_count = static_cast<std::uint64_t>(execution.get_slice_count());
+  const std::uint64_t interval =
+      std::max(kMinReportInterval, std::bit_floor(slice_count) / kReportsPerDoubling);
+  const AcceptedRead& read = execution.get_read();
+  if (slice_count == 0 || slice_count % interval != 0 || read.request.is_branch() ||
+      read.request.kind != ReadKind::kQuery ||
+      execution.get_catalog().cluster_version < kFourthClusterVersion) {
+    return;
+  }
+  context_.messenger.send_message(read.sender,
+                                  ReadDeferred{read.request.request_id, {execution.get_usage()}});
 }
 
 void ReadReplier::send_refusal(const AcceptedRead& read, ReadStatus status) {

@@ -27,6 +27,8 @@ class ReadReplier {
   bool is_connection_full(ServerId gateway) const;
   // `execution` is complete. `local_handler`, if not null, replaces the message of a plain result.
   void send_result(const ReadExecution& execution, const LocalResultHandler* local_handler);
+  // Call after each slice that leaves `execution` incomplete. Reports at growing intervals.
+  void report_usage(const ReadExecution& execution);
   void send_refusal(const AcceptedRead& read, ReadStatus status);
   void send_error(const AcceptedRead& read, ReadStatus status, const Error& error);
 

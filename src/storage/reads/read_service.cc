@@ -48,10 +48,12 @@ ReadService::ReadService(ServerContext context, const StorageSettings& settings,
       backlog_(kReadSliceBudget),
       backlog_timer_(context_.loop, [this] { run_backlog(); }),
       hold_timer_(context_.loop, [this] { retry_held_reads(); }),
-      scheduler_(context_.loop, settings_,
-                 [this](ExecutionPtr execution, ReadStatus status) {
-                   finish_execution(std::move(execution), status);
-                 }),
+      scheduler_(
+          context_.loop, settings_,
+          [this](ExecutionPtr execution, ReadStatus status) {
+            finish_execution(std::move(execution), status);
+          },
+          [this](const ReadExecution& execution) { replier_.report_usage(execution); }),
       periodic_timer_(context_.loop, [this] { run_periodic_tasks(); }) {
   context_.messenger.set_local_reader(this);
   periodic_timer_.start_if_idle(kPeriodicInterval);

@@ -30,10 +30,12 @@ std::size_t sum_payload_bytes(const std::deque<std::unique_ptr<ReadExecution>>& 
 
 }  // namespace
 
-SliceScheduler::SliceScheduler(EventLoop& loop, const StorageSettings& settings, EndHandler on_end)
+SliceScheduler::SliceScheduler(EventLoop& loop, const StorageSettings& settings, EndHandler on_end,
+                               ProgressHandler on_progress)
     : loop_(loop),
       settings_(settings),
       on_end_(std::move(on_end)),
+      on_progress_(std::move(on_progress)),
       short_slice_timer_(loop, [this] { run_short_slice(); }),
       long_pause_timer_(loop, [this] { schedule_slices(); }) {}
 
@@ -106,6 +108,7 @@ WorkBudget SliceScheduler::run_next_slice(std::deque<ExecutionPtr>& queue) {
       execution->run_slice(&queue == &long_reads_ ? kBackgroundSliceBudget : kReadSliceBudget);
   const WorkBudget work = execution->get_slice_work();
   execution->add_cpu_time(loop_.get_time() - now);
+  if (!is_complete && !execution->is_blocked()) on_progress_(*execution);
   if (is_complete) {
     on_end_(std::move(execution), ReadStatus::kOk);
   } else if (execution->is_blocked()) {

@@ -24,9 +24,12 @@ class SliceScheduler {
  public:
   // Receives kOk if the execution is complete, and otherwise the reason to refuse it.
   using EndHandler = absl::AnyInvocable<void(ExecutionPtr, ReadStatus)>;
+  // Called after each slice that leaves the execution incomplete.
+  using ProgressHandler = absl::AnyInvocable<void(const ReadExecution&)>;
 
   // `settings` outlives this object.
-  SliceScheduler(EventLoop& loop, const StorageSettings& settings, EndHandler on_end);
+  SliceScheduler(EventLoop& loop, const StorageSettings& settings, EndHandler on_end,
+                 ProgressHandler on_progress);
 
   bool has_capacity_for(const ReadExecution& execution) const;
   // Requires has_capacity_for(*execution).
@@ -50,6 +53,7 @@ class SliceScheduler {
   EventLoop& loop_;
   const StorageSettings& settings_;
   EndHandler on_end_;
+  ProgressHandler on_progress_;
   std::deque<ExecutionPtr> short_reads_;
   std::deque<ExecutionPtr> long_reads_;
   OwnedTimer short_slice_timer_;

@@ -227,6 +227,22 @@ def test_statistics_cover_all_gateways(cluster: Cluster, client: Client) -> None
     assert any(line.replace("|", " ").split()[:4] == ["slow", "2", "2", "2"] for line in lines)
 
 
+def test_statistics_count_the_edges_of_a_query_that_times_out(client: Client) -> None:
+    names = [f"dense-{index}" for index in range(30)]
+    client.append_events(
+        [upsert_edge("USED", ("Card", card), ("Device", name)) for card in names for name in names]
+    )
+    query = "MATCH p = (:Card {id: 'dense-0'})-[:USED*1..9]-() RETURN sum(length(p))"
+
+    def count_edges_read() -> int:
+        reply = post_queries(client, queries=[{"name": "paths", "query": query, "timeout_ms": 300}])
+        assert "error" in reply.get_success_body()["results"][0]
+        entries = client.send_request("GET", "/v1/query-statistics").get_success_body()["queries"]
+        return sum(entry["edges_read"] for entry in entries if entry["name"] == "paths")
+
+    wait_until(count_edges_read, "edges of the cancelled sub-request")
+
+
 def test_many_streams_flood_neither_metrics_nor_status(cluster: Cluster, client: Client) -> None:
     client.append_events([{"op": "noop"}] * 10, "main")
     for index in range(150):
