@@ -31,6 +31,8 @@ constexpr auto kReturns = std::to_array<std::string_view>({
     "count(DISTINCT c.region), sum(CASE WHEN p.declined THEN p.fee ELSE p.amount END)",
     "DISTINCT CASE WHEN p.declined THEN 1.0 ELSE 1 END AS k, c.tier / 100 AS l ORDER BY k, l",
     "p.id AS k, c.id AS l ORDER BY k + c.tier, k, l LIMIT 7",
+    "count(DISTINCT c), count(DISTINCT p.amount)",
+    "count(DISTINCT CASE WHEN p.id % 50 = 0 THEN p.fee ELSE p.id END)",
     "max(c.region), sum(p.status)",  // Cannot add strings.
 });
 
@@ -83,6 +85,20 @@ TEST_P(ColumnBatchTest, BatchesGiveTheOutcomeOfSingleRows) {
     error_count += is_error ? 1 : 0;
   }
   EXPECT_GT(error_count, kFilters.size());
+}
+
+TEST_P(ColumnBatchTest, ScannedNodesGiveTheOutcomeOfSingleRows) {
+  for (const std::string_view tail : {
+           "WHERE c.tier % 3 <> 1 RETURN c.region / 50 AS k, count(*), avg(c.tier) ORDER BY k",
+           "WHERE c.id > 'c2' RETURN max(c.tier)",
+           "WITH c, sum(c.tier) AS n ORDER BY n DESC, c.id LIMIT 3 RETURN c.id, n",
+           "RETURN count(*), sum(1 / (c.tier - 499))",
+       }) {
+    const std::string text = fmt::format("MATCH (c:Card) {}", tail);
+    EXPECT_EQ(get_outcome([&] { return graph_.run_query(text); }),
+              get_outcome([&] { return graph_.run_without(PlannerRule::kColumnBatches, text); }))
+        << text;
+  }
 }
 
 TEST(ColumnBatch, BatchesTakeLessWork) {

@@ -18,14 +18,20 @@ std::size_t find_begin_index(const EdgeBlock& block, const EdgeKey& position) {
   return is_before_block ? 0 : block.find_lower_bound(position);
 }
 
-// Advances `position` to the first time that passes `filters`, if all keys of `block` have a time.
-EdgeKey skip_earlier_times(const EdgeBlock& block, const EdgeKey& position,
-                           std::span<const CellFilter> filters) {
+// As find_begin_index. If all keys of `block` have a time, it also skips those that are too early
+// for `filters`.
+std::size_t find_window_begin(const EdgeBlock& block, const EdgeKey& position,
+                              std::span<const CellFilter> filters) {
   constexpr std::size_t kMinRowCount = 8;  // Fewer are filtered faster.
-  if (block.get_time_column() == 0 || block.get_row_count() < kMinRowCount) return position;
-  const std::int64_t min_time = combine_filters(filters, block.get_time_column()).range.min;
-  return min_time > position.time && block.get_key(0).has_time() ? make_first_key(min_time)
-                                                                 : position;
+  const std::size_t time_column = block.get_time_column();
+  const std::size_t row_count = block.get_row_count();
+  if (time_column == 0 || row_count < kMinRowCount) return find_begin_index(block, position);
+  const std::int64_t min_time = combine_filters(filters, time_column).range.min;
+  const std::int64_t first_time = block.get_key(0).time;
+  if (first_time == kNoTime || min_time <= std::max(first_time, position.time))
+    return find_begin_index(block, position);
+  if (block.get_cell(row_count - 1, time_column).value < min_time) return row_count;
+  return block.find_lower_bound(make_first_key(min_time));
 }
 
 bool has_text_addresses(const EdgeBlock& block, const RowLayout& layout) {
@@ -328,9 +334,8 @@ bool EdgeScanner::scan_block(const EdgeBlock& block, const EdgeKey& end_key, Edg
   if (position >= end_) return true;
   if (must_read_rows()) prefetch_bytes(&block, block.get_size());
   const std::size_t end_index = find_end_index(block);
-  RowSelection selection(
-      std::min(find_begin_index(block, skip_earlier_times(block, position, filters_)), end_index),
-      end_index);
+  RowSelection selection(std::min(find_window_begin(block, position, filters_), end_index),
+                         end_index);
   filter_rows(block, selection, budget);
   const bool is_unchanged = block.undo.head < state_.end;
   if (is_unchanged && selection.count == 0) return true;

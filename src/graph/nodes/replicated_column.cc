@@ -16,6 +16,7 @@ constexpr std::size_t kSlotsPerFilterWord = 4;
 constexpr WorkBudget kSlotCost = 15;
 constexpr WorkBudget kOldVersionCost = 10;
 constexpr std::uint64_t kMaxEncodedNumberBytes = 10;
+constexpr std::size_t kProbeBytes = 96;  // Covers most probe sequences.
 
 using TextSize = std::uint32_t;  // Precedes the bytes of a string.
 
@@ -207,7 +208,6 @@ Scalar ReplicatedColumn::get_value(const NodeKey& key, Epoch epoch) const {
 }
 
 void ReplicatedColumn::prefetch_values(std::span<const std::uint64_t> key_lows) const {
-  constexpr std::size_t kProbeBytes = 96;  // Covers most probe sequences.
   // For a few keys, waiting for the filter costs more than fetching the slots of absent ones.
   constexpr std::size_t kMaxUnfilteredKeyCount = 8;
   constexpr std::size_t kMaxCachedCapacity = 1 << 16;
@@ -222,6 +222,36 @@ void ReplicatedColumn::prefetch_values(std::span<const std::uint64_t> key_lows) 
       continue;
     const Shard& shard = shards_[get_shard_index(hash)];
     prefetch_bytes(get_slot(shard, get_home_index(hash, shard.capacity)).words, kProbeBytes);
+  }
+}
+
+void ReplicatedColumn::read_values(
+    std::span<const NodeKey> keys, Epoch epoch,
+    absl::FunctionRef<void(std::size_t, const Scalar&)> visitor) const {
+  std::array<std::uint64_t, 64> hashes;
+  GRAPH_CHECK(keys.size() <= hashes.size(), "a read has {} keys", keys.size());
+  // Neither of the first two loops has a branch on a filter word, so their cache misses overlap.
+  for (std::size_t index = 0; index < keys.size(); ++index) {
+    hashes[index] = compute_hash(keys[index].low);
+    __builtin_prefetch(&filter_[scale_hash(hashes[index], filter_.size())]);
+  }
+  std::array<std::uint8_t, hashes.size()> admitted;
+  std::size_t admitted_count = 0;
+  for (std::size_t index = 0; index < keys.size(); ++index) {
+    const std::uint64_t hash = hashes[index];
+    admitted[admitted_count] = static_cast<std::uint8_t>(index);
+    admitted_count += has_filter_bits(filter_[scale_hash(hash, filter_.size())], hash) ? 1 : 0;
+  }
+  for (const std::size_t index : std::span(admitted).first(admitted_count)) {
+    const Shard& shard = shards_[get_shard_index(hashes[index])];
+    prefetch_bytes(get_slot(shard, get_home_index(hashes[index], shard.capacity)).words,
+                   kProbeBytes);
+  }
+  for (const std::size_t index : std::span(admitted).first(admitted_count)) {
+    const Slot slot =
+        find_slot(shards_[get_shard_index(hashes[index])], keys[index], hashes[index]);
+    if (const Scalar value = decode_version(find_version(slot, epoch)); !value.is_null())
+      visitor(index, value);
   }
 }
 

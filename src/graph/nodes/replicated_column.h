@@ -5,6 +5,8 @@
 // Ownership: a returned string stays valid until the horizon passes the epoch of the read.
 #pragma once
 
+#include <absl/functional/function_ref.h>
+
 #include <cstdint>
 #include <memory>
 #include <span>
@@ -39,6 +41,9 @@ class ReplicatedColumn {
   // True until the first value.
   bool is_unused() const { return shards_.empty(); }
   Scalar get_value(const NodeKey& key, Epoch epoch) const;
+  // See Snapshot::read_replicated_property.
+  void read_values(std::span<const NodeKey> keys, Epoch epoch,
+                   absl::FunctionRef<void(std::size_t, const Scalar&)> visitor) const;
   // Prefetches what get_value reads for the keys with these NodeKey::low.
   void prefetch_values(std::span<const std::uint64_t> key_lows) const;
   // Appends the non-null values of one shard, in no specified order.

@@ -64,18 +64,11 @@ Scalar ReplicatedStore::get_value(const NodeKey& key, PropertyId property, Epoch
 void ReplicatedStore::read_values(
     std::span<const NodeKey> keys, PropertyId property, Epoch epoch,
     absl::FunctionRef<void(std::size_t, const Scalar&)> visitor) const {
-  std::array<std::uint64_t, 64> key_lows;
-  GRAPH_CHECK(!keys.empty() && keys.size() <= key_lows.size(), "a read has {} keys", keys.size());
-  std::ranges::transform(keys, key_lows.begin(), &NodeKey::low);
+  if (keys.empty()) return;
   const ReadLatchScope scope;
   latch_.hold_shared();
-  const ReplicatedColumn* column = find_column({keys[0].label, property}, epoch);
-  if (column == nullptr) return;
-  column->prefetch_values(std::span(key_lows).first(keys.size()));
-  for (std::size_t index = 0; index < keys.size(); ++index) {
-    if (const Scalar value = column->get_value(keys[index], epoch); !value.is_null())
-      visitor(index, value);
-  }
+  if (const ReplicatedColumn* column = find_column({keys[0].label, property}, epoch))
+    column->read_values(keys, epoch, visitor);
 }
 
 void ReplicatedStore::prefetch_values(const ReplicatedProperty& property,

@@ -75,6 +75,8 @@ class ColumnBatch {
   }
   // Call after appending to every column, or to discard what was appended to some.
   void set_row_count(std::size_t row_count);
+  // Call after appending one value to every column.
+  void finish_row() { ++row_count_; }
   void keep_rows(const RowMask& mask);
   void clear() {
     truncate_columns(0);

@@ -97,7 +97,11 @@ struct ExecutionContext {
   // here.
   template <typename Segment>
   void discard_segments(std::vector<Segment>& segments) {
-    if (segments.empty()) return;
+    if (!segments.empty()) [[unlikely]]
+      add_garbage(segments);
+  }
+  template <typename Segment>
+  [[gnu::noinline]] void add_garbage(std::vector<Segment>& segments) {
     std::vector<Segment> discarded = std::exchange(segments, {});
     if (partitions != nullptr && !has_large_containers) return;
     garbage.emplace_back([discarded = std::move(discarded)]() mutable {

@@ -88,9 +88,12 @@ void GroupTable::prefetch_groups(std::span<const std::uint64_t> hashes) const {
   for (const std::uint64_t hash : hashes) {
     if (const std::optional<std::uint32_t> group = index.find_first_entry(hash)) {
       __builtin_prefetch(groups_.get_rows().get_row(*group).data());
-      __builtin_prefetch(states_.get_row(*group).data());
+      const std::span<const AggregateState> states = states_.get_row(*group);
+      if (!states.empty()) prefetch_object(states.front());
     }
   }
+  // Otherwise g++ finds that a function which only prefetches has no effect, and drops its calls.
+  asm volatile("");
 }
 
 bool GroupTable::try_add_scalars(AggregateState& state, const AggregateColumn& column,

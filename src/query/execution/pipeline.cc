@@ -11,8 +11,21 @@
 namespace epochgraph {
 namespace {
 
-constexpr std::uint32_t kRowEnded = std::numeric_limits<std::uint32_t>::max();
 constexpr std::size_t kLargeValueBytes = 64 << 10;
+
+// The index of a load after which rows only pass filters and assignments, and are aggregated.
+std::optional<std::uint32_t> find_last_load(const Stage& stage) {
+  if (!std::holds_alternative<GroupSink>(stage.sink)) return std::nullopt;
+  for (std::uint32_t index = stage.get_sink_index(); index-- > 0;) {
+    const OperatorAction& action = stage.operators[index].action;
+    if (std::holds_alternative<LoadNodeOperator>(action)) return index;
+    if (!std::holds_alternative<FilterOperator>(action) &&
+        !std::holds_alternative<AssignOperator>(action)) {
+      break;
+    }
+  }
+  return std::nullopt;
+}
 
 }  // namespace
 
@@ -38,6 +51,13 @@ void Pipeline::start(const Stage& stage, Sink* sink) {
   if (context_.partitions != nullptr) {
     reader_.start(stage, sink);
     if (!batches_) batches_ = std::make_unique<BatchRunner>(*this);
+    const QuerySettings& settings = context_.settings;
+    // No row of a batch exceeds max_row_bytes.
+    uses_batches_ = !contains_rule(settings.disabled_rules, PlannerRule::kColumnBatches) &&
+                    std::cmp_greater_equal(settings.max_row_bytes, ColumnBatch::kMaxColumnCount *
+                                                                       ColumnBatch::kMaxValueBytes);
+    const bool collects_rows = uses_batches_ && sink != nullptr && !sink->can_stop_early();
+    collected_load_ = collects_rows ? find_last_load(stage) : std::nullopt;
   }
   scheduler_.start(stage);
   forwarder_.start(stage);
@@ -151,7 +171,14 @@ std::uint32_t Pipeline::apply_operator(const LoadNodeOperator& load, std::uint32
              !reader_.is_visiting(node.get_node_key())) {
     return route_row(index, context_.plan->catalog->get_owner(node.get_node_key()));
   }
-  return reader_.load_node(load, *access, snapshot) ? index + 1 : kRowEnded;
+  if (!reader_.load_node(load, *access, snapshot)) return kRowEnded;
+  return reader_.is_scanning_nodes() ? collect_loaded_row(index) : index + 1;
+}
+
+std::uint32_t Pipeline::collect_loaded_row(std::uint32_t index) {
+  return index == collected_load_ && !reader_.is_expanding() && batches_->try_collect_row(index)
+             ? kRowEnded
+             : index + 1;
 }
 
 std::uint32_t Pipeline::apply_operator(const ExpandOperator& expand, std::uint32_t index) {

@@ -51,6 +51,7 @@ class Pipeline {
  private:
   class BatchRunner;
 
+  static constexpr std::uint32_t kRowEnded = std::numeric_limits<std::uint32_t>::max();
   // An attempt that fails costs an exception. After this many in a row, rows are forwarded untried.
   static constexpr std::uint32_t kMaxLongRowAttempts = 128;
 
@@ -104,6 +105,9 @@ class Pipeline {
                   OperatorQueue::Progress& progress);
   bool run_expand(std::uint32_t index, PartitionId partition, OperatorCursor& cursor);
   GraphReader::BatchTarget find_batch_target(const ExpandOperator& expand, std::uint32_t index);
+  // For a row that has passed the LoadNodeOperator `index`, and whose successors will too. Returns
+  // the index of its next operator, or kRowEnded if it has joined a batch.
+  std::uint32_t collect_loaded_row(std::uint32_t index);
   bool emit_row(std::uint32_t index, std::uint64_t row_count = kPlainRow);
   bool emit_scanned_row(std::uint32_t index, OperatorCursor& cursor);
   Value get_sort_bound(const std::optional<PushedSortKey>& key) const;
@@ -116,11 +120,14 @@ class Pipeline {
   const Stage* stage_ = nullptr;
   Sink* sink_ = nullptr;
   bool forwards_long_rows_ = false;
+  bool uses_batches_ = false;
   bool pauses_at_latches_ = false;
   // The last expression that was too long, and for how many consecutive rows.
   const PlanExpression* long_expression_ = nullptr;
   std::uint32_t long_row_count_ = 0;
   std::size_t enqueued_count_ = 0;  // Since the active row last resumed.
+  // The LoadNodeOperator whose rows join a batch, if there is one.
+  std::optional<std::uint32_t> collected_load_;
   // ExecutionContext::edge_count at start(), or when a row was last found obsolete.
   std::uint64_t satisfied_edge_count_ = 0;
   std::int64_t next_ordinal_ = 0;

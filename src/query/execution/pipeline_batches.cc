@@ -10,6 +10,7 @@ namespace {
 
 constexpr WorkBudget kOperatorCost = 5;
 constexpr std::size_t kPrefetchCount = 32;
+constexpr std::size_t kSingleSinkRowCount = 16;
 // A deferred batch may run this long. It bounds the bytes by which its rows exceed the page.
 constexpr WorkBudget kMaxDeferralWork = 8192;
 
@@ -27,14 +28,25 @@ void Pipeline::BatchRunner::clear() {
   failure_count_ = 0;
 }
 
-bool Pipeline::BatchRunner::try_open_batch(std::uint32_t expand_index) {
-  const std::vector<Slot>& slots = pipeline_.stage_->row_slots[expand_index + 1];
+bool Pipeline::BatchRunner::try_open_batch(std::uint32_t source_index) {
+  const std::vector<Slot>& slots = pipeline_.stage_->row_slots[source_index + 1];
   if (slots.size() > ColumnBatch::kMaxColumnCount) return false;
   batch_.clear();
   for (const Slot slot : slots) batch_.try_add_column(slot);
   state_ = State::kFilling;
-  operator_index_ = expand_index + 1;
+  operator_index_ = source_index + 1;
   next_row_ = 0;
+  return true;
+}
+
+bool Pipeline::BatchRunner::try_collect_row(std::uint32_t load_index) {
+  if (find_open_batch(load_index) == nullptr) return false;
+  const std::span<ColumnBatch::Column> columns = batch_.get_columns();
+  for (const ColumnBatch::Column& column : columns) {
+    if (!ColumnBatch::fits_value(frame_[column.slot])) return false;
+  }
+  for (auto& [slot, values] : columns) values.push_back(frame_[slot]);
+  batch_.finish_row();
   return true;
 }
 
@@ -157,7 +169,7 @@ void Pipeline::BatchRunner::run_operator() {
 }
 
 void Pipeline::BatchRunner::run_rows() {
-  const std::size_t row_count = batch_.get_row_count();
+  std::size_t end_row = batch_.get_row_count();
   const Sink* const sink = pipeline_.sink_;
   const bool can_stop_early = sink != nullptr && sink->can_stop_early();
   const ReadLatchScope latch_scope;
@@ -165,7 +177,7 @@ void Pipeline::BatchRunner::run_rows() {
     do {
       batch_.load_row(next_row_++, frame_);
       if (!can_stop_early || !(sink->is_complete() || pipeline_.is_row_obsolete())) pass_row();
-    } while (next_row_ < row_count && context_.budget > 0);
+    } while (next_row_ < end_row && context_.budget > 0);
   };
   const Stage& stage = *pipeline_.stage_;
   const std::uint32_t index = operator_index_;
@@ -178,14 +190,14 @@ void Pipeline::BatchRunner::run_rows() {
       pipeline_.apply_operator(*expand, index);
     });
   } else if (index == stage.get_sink_index() && sink == nullptr) {
-    pass_rows([&] {
-      context_.charge_work(kRowCost);
-      pipeline_.forwarder_.forward_sink_row();
-    });
+    // The forwarder takes most rows in bulk. After one that it does not take, a few follow singly.
+    next_row_ += pipeline_.forwarder_.forward_sink_rows(batch_, next_row_);
+    end_row = std::min(end_row, next_row_ + kSingleSinkRowCount);
+    if (next_row_ < end_row) pass_rows([&] { pipeline_.push_row(index); });
   } else {
     pass_rows([&] { pipeline_.push_row(index); });
   }
-  if (next_row_ == row_count) batch_.clear();
+  if (next_row_ == batch_.get_row_count()) batch_.clear();
 }
 
 void Pipeline::BatchRunner::run_batch() {

@@ -1,5 +1,5 @@
-// Collects the rows that one expansion yields for many input rows, and runs them through the next
-// operators together. Only on a storage server.
+// Collects the rows that one expansion or load yields for many input rows, and runs them through
+// the next operators together. Only on a storage server.
 #pragma once
 
 #include "query/execution/batch_evaluator.h"
@@ -18,15 +18,18 @@ class Pipeline::BatchRunner {
   bool is_full() const {
     return batch_.get_row_count() >= context_.settings.scale_threshold(ColumnBatch::kFullRowCount);
   }
-  // True if the batch collects the rows of the operator `expand_index`, and has room for more.
-  bool accepts_rows(std::uint32_t expand_index) const {
-    return state_ == State::kFilling && operator_index_ == expand_index + 1 && !is_full();
+  // True if the batch collects the rows of the operator `source_index`, and has room for more.
+  bool accepts_rows(std::uint32_t source_index) const {
+    return state_ == State::kFilling && operator_index_ == source_index + 1 && !is_full();
   }
-  // The batch to which the operator `expand_index` may append rows, or nullptr.
-  ColumnBatch* find_open_batch(std::uint32_t expand_index) {
-    return accepts_rows(expand_index) || (!has_rows() && try_open_batch(expand_index)) ? &batch_
+  // The batch to which the operator `source_index` may append rows, or nullptr.
+  ColumnBatch* find_open_batch(std::uint32_t source_index) {
+    return accepts_rows(source_index) || (!has_rows() && try_open_batch(source_index)) ? &batch_
                                                                                        : nullptr;
   }
+  // Appends the frame's row, which has passed the operator `load_index`, if there is room for it.
+  // No expansion may be under way.
+  bool try_collect_row(std::uint32_t load_index);
   // Requires has_rows(). Works until no row is left or the context's budget is spent. It overwrites
   // the frame, so no operator may be under way.
   void run_batch();
@@ -41,7 +44,7 @@ class Pipeline::BatchRunner {
   static constexpr std::uint32_t kRetryInterval = 16;
 
   // Returns false if the rows have too many slots.
-  bool try_open_batch(std::uint32_t expand_index);
+  bool try_open_batch(std::uint32_t source_index);
   // Passes the whole batch through its next operator, or changes to State::kInRows.
   void run_operator();
   void run_rows();

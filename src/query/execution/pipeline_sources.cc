@@ -9,6 +9,8 @@ namespace {
 constexpr std::size_t kBatchSize = 256;
 // Unless more follow, fewer rows pass the operators faster one by one.
 constexpr std::size_t kMinColumnRowCount = 4;
+// The nodes that a stage may load beyond those that its sink needs.
+constexpr std::int64_t kSpeculativeLoadCount = 64;
 
 }  // namespace
 
@@ -104,6 +106,8 @@ inline bool Pipeline::run_active_row(OperatorQueue& queue) {
     const auto* access = find_label_access(*load, frame_[load->node].get_node_key().label);
     require_well_formed(access != nullptr);
     if (!reader_.load_node(*load, *access, &snapshot)) return true;
+    const bool has_many_rows = batches_->has_rows() || queue.has_full_prefetch_group();
+    if (has_many_rows && collect_loaded_row(index) == kRowEnded) return true;
   } else {
     reader_.estimate_degree(std::get<DegreeOperator>(action), snapshot);
   }
@@ -116,25 +120,29 @@ Value Pipeline::get_sort_bound(const std::optional<PushedSortKey>& key) const {
   return bound != nullptr ? *bound : Value();
 }
 
-GraphReader::BatchTarget Pipeline::find_batch_target(const ExpandOperator& expand,
-                                                     std::uint32_t index) {
+inline GraphReader::BatchTarget Pipeline::find_batch_target(const ExpandOperator& expand,
+                                                            std::uint32_t index) {
+  if (!uses_batches_ || expand.counts_edges || expand.sort_key) return {};
   const QuerySettings& settings = context_.settings;
-  const bool can_stop_early = sink_ != nullptr && sink_->can_stop_early();
-  // A label scan would have to pause after every node that has a row.
   const bool is_in_scan = reader_.is_scanning_nodes();
-  if (expand.counts_edges || expand.sort_key || (can_stop_early && is_in_scan) ||
-      contains_rule(settings.disabled_rules, PlannerRule::kColumnBatches) ||
-      std::cmp_less(settings.max_row_bytes, expand.loads.size() * ColumnBatch::kMaxValueBytes)) {
-    return {};
+  if (sink_ == nullptr || !sink_->can_stop_early()) {
+    const bool has_other_rows =
+        scheduler_.has_queued_rows(index) || batches_->has_rows() || is_in_scan;
+    return {.batch = batches_->find_open_batch(index),
+            .min_block_rows = has_other_rows ? 1 : settings.scale_threshold(kMinColumnRowCount),
+            .pause_row_count = settings.scale_threshold(ColumnBatch::kFullRowCount)};
   }
-  ColumnBatch* const batch = batches_->find_open_batch(index);
-  const bool has_other_rows =
-      !can_stop_early && (batches_->has_rows() || is_in_scan || scheduler_.has_queued_rows(index));
-  return {
-      .batch = batch,
-      .min_block_rows = has_other_rows ? 1 : settings.scale_threshold(kMinColumnRowCount),
-      .first_needed_edge = can_stop_early ? satisfied_edge_count_ : GraphReader::kNeedsAllEdges,
-      .pause_row_count = can_stop_early ? 1 : settings.scale_threshold(ColumnBatch::kFullRowCount)};
+  // A label scan would have to pause after every node that has a row.
+  if (is_in_scan) return {};
+  // Loads overlap their cache misses only in a batch.
+  const bool loads_next =
+      index + 1 < stage_->get_sink_index() &&
+      std::holds_alternative<LoadNodeOperator>(stage_->operators[index + 1].action);
+  return {.batch = batches_->find_open_batch(index),
+          .min_block_rows = settings.scale_threshold(kMinColumnRowCount),
+          .first_needed_edge = static_cast<std::int64_t>(satisfied_edge_count_) -
+                               (loads_next ? kSpeculativeLoadCount : 0),
+          .pause_row_count = 1};
 }
 
 bool Pipeline::run_expand(std::uint32_t index, PartitionId partition, OperatorCursor& cursor) {

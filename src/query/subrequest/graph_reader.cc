@@ -4,8 +4,8 @@
 
 #include <algorithm>
 
-#include "graph/adjacency/edge_rows.h"
 #include "query/execution/graph_values.h"
+#include "query/subrequest/batch_appender.h"
 #include "query/subrequest/scan_prefilter.h"
 #include "query/subrequest/stage_folder.h"
 #include "query/subrequest/value_ranges.h"
@@ -234,38 +234,6 @@ void GraphReader::load_edge_fields(const ExpandOperator& expand, const Adjacency
     charge_copy(value);
   }
 }
-
-// Takes the blocks of one call of a scan. It pauses the scan by withholding its budget.
-class GraphReader::BatchAppender final : public graph_internal::BlockVisitor {
- public:
-  BatchAppender(GraphReader& reader, const ExpandOperator& expand, const AdjacencyAccess& list,
-                const BatchTarget& target)
-      : reader_(reader), expand_(expand), list_(list), target_(target) {
-    min_row_count = target.min_block_rows;
-  }
-
-  bool try_add_rows(graph_internal::EdgeRows& rows, WorkBudget& budget) override {
-    ColumnBatch& batch = *target_.batch;
-    if (has_failed_ || batch.get_row_count() >= ColumnBatch::kFullRowCount ||
-        (target_.first_needed_edge != kNeedsAllEdges &&
-         rows.get_row_count() > reader_.context_.edge_count - target_.first_needed_edge)) {
-      return false;
-    }
-    has_failed_ = !reader_.try_append_edges(expand_, list_, rows, batch);
-    if (batch.get_row_count() >= target_.pause_row_count || reader_.context_.budget <= 0)
-      withheld_budget_ += std::exchange(budget, 0);
-    return !has_failed_;
-  }
-  WorkBudget get_withheld_budget() const { return withheld_budget_; }
-
- private:
-  GraphReader& reader_;
-  const ExpandOperator& expand_;
-  const AdjacencyAccess& list_;
-  const BatchTarget& target_;
-  bool has_failed_ = false;
-  WorkBudget withheld_budget_ = 0;
-};
 
 // Returns true if the list is exhausted.
 bool GraphReader::scan_list(const ExpandOperator& expand, const AdjacencyAccess& list,

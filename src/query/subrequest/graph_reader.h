@@ -31,14 +31,14 @@ class GraphReader {
   // Called for the row in the frame. `row_count` is kPlainRow, except with
   // ExpandOperator::counts_edges. Returns false to suspend the scan.
   using RowVisitor = absl::FunctionRef<bool(std::uint64_t row_count)>;
-  static constexpr std::uint64_t kNeedsAllEdges = UINT64_MAX;
+  static constexpr std::int64_t kNeedsAllEdges = INT64_MIN / 2;
   // Where an expansion may append the rows of a whole block, instead of visiting them.
   struct BatchTarget {
     ColumnBatch* batch = nullptr;    // Null if it must visit all rows.
     std::size_t min_block_rows = 0;  // It visits the rows of a block that has fewer.
     // If the sink may stop early, a block is appended only if at least as many edges have been read
-    // since ExecutionContext::edge_count had this value. So at most half of all reads are wasted.
-    std::uint64_t first_needed_edge = kNeedsAllEdges;
+    // since ExecutionContext::edge_count had this value. That bounds the wasted reads.
+    std::int64_t first_needed_edge = kNeedsAllEdges;
     std::size_t pause_row_count = 0;  // It pauses once `batch` has this many rows.
   };
 
@@ -81,6 +81,7 @@ class GraphReader {
   bool try_load_copied_columns(const LoadNodeOperator::LabelAccess& access,
                                const Snapshot& snapshot, std::span<const NodeKey> keys,
                                std::span<ColumnBatch::Column> columns);
+  bool is_expanding() const { return is_expanding_; }
   bool is_scanning_nodes() const { return visited_node_ != nullptr; }
   // True while a scan is visiting the node `key`, which load_node then reads without a lookup.
   bool is_visiting(const NodeKey& key) const {

@@ -306,6 +306,25 @@ std::string_view RowEncoder::encode_row(const Stage& stage, std::uint32_t operat
   return long_row_;
 }
 
+std::string_view RowEncoder::encode_sink_rows(std::span<const Value* const> columns,
+                                              std::size_t& row_count) {
+  long_row_.resize(
+      std::max(long_row_.size(), row_count * (1 + columns.size() * Value::kMaxSimpleWireBytes)));
+  char* end = long_row_.data();
+  for (std::size_t row = 0; row < row_count; ++row) {
+    char* row_end = end;
+    *row_end++ = static_cast<char>(kSinkRowTag);
+    for (const Value* column : columns) {
+      row_end = column[row].encode_simple_value(row_end);
+      if (row_end != nullptr) continue;
+      row_count = row;
+      return {long_row_.data(), end};
+    }
+    end = row_end;
+  }
+  return {long_row_.data(), end};
+}
+
 void RowEncoder::reset() { reset_buffer(long_row_); }
 
 DecodedRow decode_row(const ExecutionContext& context, const Stage& stage, std::string_view row,

@@ -167,6 +167,9 @@ class RowEncoder {
   std::string_view encode_sink_row(const Stage& stage, const Frame& frame) {
     return encode_values(kSinkRowTag, stage.row_slots.back(), frame, encode_row_value);
   }
+  // Concatenates the results of encode_sink_row for up to `row_count` rows, whose values are in one
+  // array per slot. It stops at a value that encode_simple_value rejects, and updates `row_count`.
+  std::string_view encode_sink_rows(std::span<const Value* const> columns, std::size_t& row_count);
   // As encode_row, for a row that stays on this server.
   std::string_view encode_key(const Stage& stage, std::uint32_t operator_index,
                               const Frame& frame) {
