@@ -259,7 +259,15 @@ int main(int argument_count, char** arguments) {
   app.add_flag("--time-slices", options.times_slices, "Print the longest slice on each side");
   app.add_flag("--explain", options.prints_plans, "Print the plans");
   app.add_flag("--split-hub", options.splits_hub, "Split the largest merchant");
+  std::vector<std::string> rule_names;
+  app.add_option("--disable-rule", rule_names, "Run without these planner rules")
+      ->check(CLI::IsMember(
+          std::vector<std::string>(kPlannerRuleNames.begin(), kPlannerRuleNames.end())));
   CLI11_PARSE(app, argument_count, arguments);
+  for (const std::string& name : rule_names) {
+    options.cluster.settings.disabled_rules.set(std::ranges::find(kPlannerRuleNames, name) -
+                                                kPlannerRuleNames.begin());
+  }
   if (options.schema_path.empty()) options.schema_path = options.profile.get_schema_path();
   const Status status = catch_error([&] { bench::QueryBenchmark(options).run_benchmark(); });
   if (!status) fmt::print(stderr, "{}\n", status.get_error().message);
