@@ -59,7 +59,10 @@ Single runs on 10 CPUs of a busy machine, for servers and driver together: check
 
 The set's saving is below the noise between these runs. In the last one, maintaining the index of ids took 1.3% of the servers' CPU. The oracle checked 7,824 answers of the third run, and none was wrong.
 
-`CheckoutSimulation` was run against five deliberate defects. Of its 16 seeds, these failed:
+After close records had shortened the way to a saved epoch, the lookup with its payment had a p50 of 8.7 ms and a p99 of 23 ms at 10,000/s, and 13 and 73 ms at 30,000/s.
+Whole checkouts at 10,000/s need more than these 10 CPUs. Requests that wait for one epoch start together, which may be why 0.1% were throttled in those later runs, at 30,000 lookups/s and at 2,000 checkouts/s.
+
+`CheckoutSimulation` passed 400 seeds, and was run against five deliberate defects. Of its 16 seeds, these failed:
 
 | Defect | Seeds |
 | --- | --- |
