@@ -272,6 +272,9 @@ void SequencerMember::schedule_wakeup(MonotonicTime time) {
 }
 
 void SequencerMember::run_iteration() {
+  // Each iteration computes the next due time, so a busy member needs no tick.
+  context_.loop.cancel_timer(wakeup_timer_);
+  wakeup_time_.reset();
   const MonotonicTime now = context_.loop.get_time();
   raft_.advance_time(now);
   campaign_guard_.update_restriction(now);
