@@ -51,9 +51,7 @@ def write_rows(path: Path, row_count: int) -> None:
 
 def count_imported_rows(cluster: Cluster) -> int:
     streams = json.loads(cluster.send_request("/v1/streams"))["streams"]
-    return sum(
-        entry["accepted_seq"] for entry in streams if entry["name"].startswith("import-")
-    )
+    return sum(entry["accepted_seq"] for entry in streams if entry["name"].startswith("import-"))
 
 
 @contextlib.contextmanager
@@ -71,7 +69,7 @@ def open_paused_import(cluster: Cluster, path: Path, priority: str) -> Iterator[
     with subprocess.Popen(command, stdout=subprocess.DEVNULL) as process:
         try:
             while count_imported_rows(cluster) == start_count:
-                if process.poll() is not None:
+                if process.poll() is not None and count_imported_rows(cluster) == start_count:
                     raise BenchmarkError(f"import exited with status {process.returncode}")
                 time.sleep(POLL_SECONDS)
             process.send_signal(signal.SIGSTOP)

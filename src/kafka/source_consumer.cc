@@ -22,6 +22,8 @@ constexpr std::uint64_t kMinBufferBytes = std::uint64_t{8} << 20;
 constexpr std::size_t kMaxUnreachedSamples = 256;
 // Above the time of a failover.
 constexpr TimestampMs kMaxLiveLagMs = 5000;
+// A source that turns live sends its remaining backlog at once.
+constexpr TimestampMs kCaughtUpLagMs = 1000;
 
 bool has_error_field(const Error& error, std::string_view name) {
   return std::ranges::any_of(error.fields, [&](const auto& field) { return field.name == name; });
@@ -88,10 +90,11 @@ void SourceConsumer::run_tick() {
   channel_->publish_view(timeline.get_newest_catalog(), timeline.get_newest_epoch());
   if (context_.loop.get_time() > counters_->batch_limit_expiry)
     counters_->max_batch_bytes = SIZE_MAX;
+  update_priority();
   // The leader cannot divide a source's batch.
   channel_->set_max_batch_bytes(
       std::min(counters_->max_batch_bytes,
-               compute_priority() == IngestPriority::kLive ? SIZE_MAX : kBackfillPartBytes));
+               priority_ == IngestPriority::kLive ? SIZE_MAX : kBackfillPartBytes));
   submit_batches();
   if (!is_heartbeat_pending_ && context_.loop.get_time() - heartbeat_time_ >= kHeartbeatInterval) {
     if (are_positions_verified_ && !is_halted()) advance_watermark();
@@ -99,14 +102,18 @@ void SourceConsumer::run_tick() {
   }
 }
 
-IngestPriority SourceConsumer::compute_priority() const {
+void SourceConsumer::update_priority() {
   const EpochTimeline& timeline = context_.get_timeline();
   const SourceWatermark watermark = source_.progress.watermark;
   const TimelineEntry* entry = timeline.find_entry_from(watermark);
-  const bool is_behind = watermark == SourceWatermark() || watermark < timeline.get_horizon() ||
-                         (entry != nullptr &&
-                          timeline.get_newest_entry().timestamp - entry->timestamp > kMaxLiveLagMs);
-  return is_behind ? IngestPriority::kBackfill : IngestPriority::kLive;
+  const TimestampMs lag_ms =
+      entry == nullptr ? 0 : timeline.get_newest_entry().timestamp - entry->timestamp;
+  if (watermark == SourceWatermark() || watermark < timeline.get_horizon() ||
+      lag_ms > kMaxLiveLagMs) {
+    priority_ = IngestPriority::kBackfill;
+  } else if (lag_ms <= kCaughtUpLagMs) {
+    priority_ = IngestPriority::kLive;
+  }
 }
 
 void SourceConsumer::request_handover() {
@@ -229,7 +236,7 @@ void SourceConsumer::submit_batch(std::uint64_t id, PendingBatch& pending) {
        .metadata = std::move(updates),
        .condition = lease_condition_,
        .validation = {BatchValidation{batch.catalog_version}},
-       .priority = {compute_priority()}},
+       .priority = {priority_}},
       batch.records, context_.loop.get_time() + kSubmitTimeout,
       bind_weakly([this, id](const Result<Acceptance>& acceptance) {
         handle_outcome(id, acceptance ? Status() : acceptance.get_error());

@@ -95,8 +95,7 @@ class SourceConsumer : public std::enable_shared_from_this<SourceConsumer> {
   std::int64_t reserve_buffers(ClientProperties& properties);
   void append_binding_update(std::vector<MetadataUpdate>& updates);
   void append_anchor_updates(std::vector<MetadataUpdate>& updates);
-  // kBackfill while the source is far behind its topic.
-  IngestPriority compute_priority() const;
+  void update_priority();
   void submit_batches();
   void submit_batch(std::uint64_t id, PendingBatch& pending);
   void handle_outcome(std::uint64_t id, const Status& status);
@@ -115,6 +114,8 @@ class SourceConsumer : public std::enable_shared_from_this<SourceConsumer> {
   // Of the capacity of the fetch queues and the pending batches.
   MemoryReservation reservation_{context_.memory, MemoryConsumer::kKafkaSources};
 
+  // kBackfill from when the source is far behind its topic until it has caught up.
+  IngestPriority priority_ = IngestPriority::kLive;
   std::map<std::uint64_t, PendingBatch> batches_;  // Not yet accepted, in the reader's order.
   std::uint64_t next_batch_id_ = 0;
   std::deque<EndOffsetSample> unreached_samples_;  // Oldest first.

@@ -157,3 +157,28 @@ def test_old_events_are_compared_and_skipped_events_are_counted(client, stream: 
     assert client.post_events(stream, noops[:1000], 2001).body["skipped_count"] == 1000
     reply = client.post_events(stream, noops[:10], len(noops) - 2, wait="accepted")
     assert (reply.body["accepted_seq"], reply.body["skipped_count"]) == (len(noops) + 7, 3)
+
+
+def test_backfill_beside_a_live_stream_is_applied_once_over_several_epochs(client, stream) -> None:
+    live_epoch = client.post_events(f"{stream}-live", make_updates(1), 1).get_success_body()[
+        "epoch"
+    ]
+    events = make_updates(20_000)
+    reply = client.post_events(stream, events, 1, priority="backfill", timeout_ms=60_000)
+    acknowledgement = reply.get_success_body()
+    assert (acknowledgement["acknowledged_seq"], acknowledgement["skipped_count"]) == (20_000, 0)
+    positions = {
+        client.post_query("RETURN 1", at_epoch=epoch, include_positions=True)
+        .get_success_body()["positions"]
+        .get(stream, 0)
+        for epoch in range(live_epoch, acknowledgement["epoch"] + 1)
+    }
+    assert positions > {0, 20_000}
+    replay = client.post_events(stream, events, 1, priority="backfill").get_success_body()
+    assert replay["skipped_count"] == 20_000
+
+
+def test_unknown_priority_is_refused(client, stream) -> None:
+    reply = client.post_events(stream, make_updates(1), 1, priority="low")
+    assert reply.error_code == "INVALID_REQUEST"
+    assert client.get_stream(stream)["accepted_seq"] == 0
