@@ -213,6 +213,20 @@ TEST_F(SiteRepairTest, LostSiteMovesNothing) {
   EXPECT_THAT(fetch_problems(), Contains(HasSubstr("add one in the site site-0")));
 }
 
+TEST_F(SiteRepairTest, NewSiteReplacesALostOne) {
+  const std::vector<ServerId> lost_servers{ServerId(1), get_storage_id(0), get_storage_id(3),
+                                           get_storage_id(6)};
+  for (const ServerId id : lost_servers) cluster_.cut_power(id);
+  cluster_.run_for(3s);
+  ASSERT_EQ(add_server(20, true, "site-3"), "");
+  ASSERT_EQ(add_server(21, false, "site-3"), "");
+  cluster_.run_for(3s);
+  for (const ServerId id : lost_servers) EXPECT_EQ(submit_and_get_refusal(DrainServer{id}), "");
+  cluster_.run_for(15s);
+  for (const ServerId id : lost_servers) EXPECT_EQ(submit_and_get_refusal(RemoveServer{id}), "");
+  EXPECT_EQ(get_topology().get_hosted_partitions(ServerId(21)).size(), 12U);
+}
+
 TEST_F(SiteRepairTest, DrainsAndRebalancingKeepOneReplicaInEachSite) {
   ASSERT_EQ(add_server(20, false, "site-1"), "");
   EXPECT_EQ(submit_and_get_refusal(DrainServer{get_storage_id(0)}), "");
