@@ -10,8 +10,6 @@ namespace {
 
 constexpr Duration kSiteRoundTrip = 30ms;
 constexpr Duration kRebuildDelay = 3s;
-// It reads every partition once.
-constexpr std::string_view kQuery = "MATCH (a:Account) RETURN count(a)";
 
 // Gateway N is in "site-N". Each site has two sequencers and three storage servers.
 class SiteTest : public testing::TestWithParam<std::uint64_t> {
@@ -54,7 +52,7 @@ class SiteTest : public testing::TestWithParam<std::uint64_t> {
         cluster_.call_worker(
             gateway, 0, [=, this, start_time = get_now()](QueryFrontend& frontend) {
               frontend.execute_queries(
-                  {{{kQuery}}, {.max_staleness = 2s}},
+                  {{{query_}}, {.max_staleness = 2s}},
                   [=, this](const Result<QueryResponse>& response) {
                     const bool is_ok = response && response->results.at(0);
                     latencies->push_back(is_ok ? get_now() - start_time : Duration::max());
@@ -72,6 +70,8 @@ class SiteTest : public testing::TestWithParam<std::uint64_t> {
         .count();
   }
 
+  // It reads every partition once.
+  std::string_view query_ = "MATCH (a:Account) RETURN count(a)";
   Simulator simulator_{GetParam()};
   History history_{1, 60s};
   SimulatedCluster cluster_{
@@ -122,6 +122,8 @@ TEST_P(SiteTest, QueriesReturnToTheSiteAfterItHasStalled) {
 }
 
 TEST_P(SiteTest, ShortStallOfAReplicaKeepsTheReadsInTheSite) {
+  // Unlike a scan, these lookups are hedged after 5 ms.
+  query_ = "UNWIND range(0, 31) AS id MATCH (a:Account {id: id}) RETURN count(a)";
   const ServerId replica = get_first_replica(gateways_[0]);
   cluster_.pause_server(replica);
   simulator_.scheduler.schedule_task(15ms, [&] { cluster_.resume_server(replica); });
