@@ -5,7 +5,10 @@
 namespace epochgraph {
 
 DividedBatch::DividedBatch(AdmittedBatch batch) : batch_(std::move(batch)) {
-  if (batch_.kind != StreamKind::kSequence || !batch_.metadata.empty() || batch_.condition) return;
+  if (batch_.priority != IngestPriority::kBackfill || batch_.kind != StreamKind::kSequence ||
+      !batch_.metadata.empty() || batch_.condition) {
+    return;
+  }
   for (ByteReader reader(batch_.records); !reader.is_at_end(); reader.read_string())
     ++remaining_count_;
 }

@@ -10,8 +10,9 @@ class DividedBatch {
  public:
   explicit DividedBatch(AdmittedBatch batch);
 
-  // The next events, up to the one that reaches `byte_count`. A batch whose positions are not those
-  // of its events, or that has metadata or a condition, is returned whole. Requires !is_finished().
+  // The next events, up to the one that reaches `byte_count`. A batch that is live, whose positions
+  // are not those of its events, or that has metadata or a condition, is returned whole. Requires
+  // !is_finished().
   AdmittedBatch take_part(std::uint64_t byte_count);
   bool is_divided() const { return taken_bytes_ > 0; }
   bool is_finished() const { return is_finished_; }
