@@ -111,6 +111,8 @@ figures are those of the commits that they describe; [docs/](../docs) has the cu
 - [An edge's id comes from its row](design/edge-ids-from-rows.md)
 - [The empty string is no new id](design/empty-ids.md)
 - [From acceptance to a readable epoch](design/epoch-latency.md)
+- [Close records, and the messages of an epoch](design/close-records.md)
+- [Live traffic first](design/live-traffic-first.md)
 - [400 million nodes and 12 billion edges](design/full-size.md)
 - [Hub merging](design/hub-merging.md)
 - [Mapping a source's messages on several threads](design/kafka-converter-pool.md)

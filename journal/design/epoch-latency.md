@@ -1,7 +1,7 @@
 # From acceptance to a readable epoch
 
 The figures are of code that led to [commit 25a88fa](unreleased-work.md). The current code has its histograms, its threshold for pacing and its changes to apply.
-Direct reports, previews, shared rounds, the rule for empty epochs and entries in parts exist only in that commit.
+Direct reports and shared rounds were [written again](close-records.md). Previews, the rule for empty epochs and entries in parts exist only in that commit.
 
 ## Problem
 

@@ -54,8 +54,8 @@ epoch was the one in the last log entry, and a default read could miss acknowled
 | After a change of leader, read no epoch below the last committed one | No latency, but while a partition is down default reads would be unclosed, or fail |
 | **Queries read the closed epoch; acknowledgements wait until an entry records it** | Only acknowledgements wait |
 
-Every entry already carries the closed epoch, so the third needs no new durable state. Under load the next epoch records the close. If no events
-wait, the leader seals an empty epoch at once. A gateway serves nothing until its feed has reached the epoch of its first confirmed probe;
+Every entry already carries the closed epoch, so the third needs no new durable state. Under load the next epoch recorded the close. If no events
+waited, the leader sealed an empty epoch at once; cluster version 4 has [close records](close-records.md) instead. A gateway serves nothing until its feed has reached the epoch of its first confirmed probe;
 `epoch_saving.pml` fails without either rule.
 
 On the default local cluster, the median acknowledgement of a lone event went from 3.9, 4.7 and 3.2 ms to 4.8, 4.7 and 3.9 ms in alternating runs,

@@ -6,7 +6,7 @@ is commit 25a88fa. The next commit returned to 93a4d2e, because 0.2.1 only fixed
 
 | Still only in 25a88fa | Reason |
 | --- | --- |
-| [Previews, direct reports, shared Raft rounds and entries in parts](epoch-latency.md) | They predate saved epochs and the sequencers' memory limits, and need new measurements. |
+| [Previews and entries in parts](epoch-latency.md) | They predate saved epochs and the sequencers' memory limits, and need new measurements. |
 | No empty epoch while epochs overlap | An acknowledgement now waits for the epoch that records the close. |
 | [Kafka partitions shared among gateways](kafka-shared-partitions.md) | The reader has been rewritten since. |
 | The faster `group_table` | It lacks the fix of [WRONG-23](../bugs/WRONG-23-equal-values-and-accepted-differences.md). |

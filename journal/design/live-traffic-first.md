@@ -1,0 +1,48 @@
+# Live traffic first
+
+## Problem
+
+The throttle allows a backlog of 500 ms on purpose, and an import fills it. Epochs apply in order, so a payment waited behind it: its median acknowledgement went from 7 to 513 ms.
+Admitting live batches first is not enough, because the queue is behind the log, at the storage servers.
+
+## Design
+
+The leader keeps that queue short for backfill, and limits nothing else.
+
+| Question | Chosen | Not built |
+| --- | --- | --- |
+| What is backfill? | The producer says so. `import` does by default, and a source from when it is 5 s behind until it is within 1 s. | Guessing from a request's size or a stream's name. A threshold in messages: at peak, a hiccup of 100 ms is 25,000. |
+| Who makes it small? | The leader divides an admitted batch into parts of at least 16 KiB. A source sends batches of that size, since only it knows its offsets. | Small requests from `import`: each thread sends one block of the stream, so only one request could be admitted at a time. |
+| How much per epoch? | A budget that grows by 2.5% while epochs close within a target, and shrinks by 10% otherwise | A share of the measured capacity: the throttle learns that only by saturating it, and events differ tenfold in cost. |
+| The minimum | A tenth of the admitted bytes; and one part whenever no backfill is unclosed | |
+
+The target is the closing latency without backfill, plus its mean deviation, plus three quarters of the interval or a third of that latency. It needs no setting, and suits
+2 ms on one node as well as distant sites. The unclosed backfill is also bounded, so a stall does not pile it up.
+
+A batch is checked once, whole, and its stream's position moves at once. So replays, timeouts and replies work as before, and only the entry into the log is spread.
+The remaining parts enter at once before another batch of the stream, or a command such as a schema change. In the gateway, backfill has half of the memory, the queue
+for large input, and its own channel to the leader.
+
+Without a live batch for 10 minutes, backfill is not limited. Limiting it always would protect the first payment after such a silence, but cost every first import about 15%.
+A restore is marked as backfill only so that it does not count as live traffic; no live stream can write during it.
+
+## Wrong guesses
+
+`BackfillTest` has a storage server that applies a million events per second, 200,000 of them live, and 9 ms epochs. Without backfill, the p99 is 14.6 ms.
+
+| Version | Live p99, ms | Share of the spare capacity | Fault |
+| --- | --- | --- | --- |
+| Target of one whole interval more | 24.5 to 27.7; 37 at the start | 91 to 93% | The minimum share had accrued before the backfill began, and came as a burst. |
+| Baseline lowered whenever the smoothed latency is below it | 76 after a late start of live traffic | | A first sample from behind a backlog was too high. The budget then held the latency there, so it was never corrected. |
+| A pause for a new baseline every 64 epochs, with one part in flight | 24.2; 32 to 37 after a late start | 87% | The baseline included that part: 7.5 ms instead of 3.9. |
+| **The pause has no part beside a steady stream, and lasts while the samples fall** | 24.3 | 87% | |
+
+The simulation, with a fifth of its small requests as backfill, found that a *live* batch could be divided: a stream is queued with the priority of its next batch, and
+another batch can become the next one meanwhile. Two of 1,000 seeds showed it.
+
+## Results
+
+On one node of a busy machine, a lone event's median acknowledgement was 2.6 ms alone, and 8.6 ms beside an import.
+
+A lone event is the worst case for the ratio: on an idle log it is sealed at once, and beside backfill it waits for the interval. Separate pacing for live batches would
+save half an interval there, for up to twice the epochs, and was not built.
