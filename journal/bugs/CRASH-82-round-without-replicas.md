@@ -4,4 +4,4 @@
 
 **Cause.** A round of checkpoints spaces them by the number of replicas. A node whose last replica had moved away could still start a round, because of the size of its WAL or a short disk.
 
-**Fix.** Such a node trims its WAL instead. No test but the simulation reaches this case, and its seeds change with the code.
+**Fix.** Such a node starts no round. The server already trims its WAL once it hosts no partition; before that, a checkpoint on its disk may need it. No test but the simulation reaches this case, and its seeds change with the code.

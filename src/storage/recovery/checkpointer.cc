@@ -179,7 +179,7 @@ bool Checkpointer::is_behind_schedule() const {
 
 void Checkpointer::start_round() {
   // A node that has just lost its last replica may still have a large WAL.
-  if (replica_set_.get_replicas().empty()) return trim_wal();
+  if (replica_set_.get_replicas().empty()) return;
   round_ = {compute_wal_sizes().releasable_bytes, compute_graph_bytes()};
   threshold_percent_ = draw_threshold_percent(context_.loop);
   for (const auto& [partition, replica] : replica_set_.get_replicas()) {
