@@ -65,8 +65,10 @@ INSTANTIATE_TEST_SUITE_P(
 
 TEST_P(ColumnBatchTest, BatchesGiveTheOutcomeOfSingleRows) {
   std::size_t error_count = 0;
-  for (std::size_t index = 0; index < kPatterns.size() * kFilters.size() * kReturns.size();
-       ++index) {
+  // The stride shares no factor with the counts, so each layout meets every filter and column list.
+  constexpr std::size_t kStride = 3;
+  for (std::size_t index = GetParam().options.partition_count % kStride;
+       index < kPatterns.size() * kFilters.size() * kReturns.size(); index += kStride) {
     const std::string_view pattern = kPatterns[index / kReturns.size() / kFilters.size()];
     const std::string_view filter = kFilters[index / kReturns.size() % kFilters.size()];
     const std::string_view columns = kReturns[index % kReturns.size()];

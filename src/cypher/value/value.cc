@@ -318,6 +318,13 @@ void Value::decode_any_type(ByteReader& reader) {
     *this = make_int(reader.read_signed_varint());
     return;
   }
+  // A length of one byte is within every limit.
+  if (type == ValueType::kString && input.size() > 1 &&
+      static_cast<std::uint8_t>(input[1]) < 0x80) {
+    reader.read_byte();
+    *this = make_string(reader.read_string());
+    return;
+  }
   try {
     *this = ValueDecoder(reader).read_value(0);
   } catch (const ErrorException&) {

@@ -223,9 +223,7 @@ bool GroupTable::encode_partial(ByteWriter& writer) {
     if (context_.budget <= 0) return false;
     context_.charge_work(kRowCost);
     begin_record(writer);
-    for (const Value& value : groups_.get_rows().get_row(drained_count_)) {
-      encode_row_value(writer, value, context_);
-    }
+    encode_row_values(writer, groups_.get_rows().get_row(drained_count_), context_);
     for (const AggregateState& state : states_.get_row(drained_count_)) {
       context_.charge_bytes(state.get_byte_size() - sizeof(state));
       state.encode(writer);

@@ -189,9 +189,7 @@ bool SortBuffer::encode_partial(ByteWriter& writer) {
     if (context_.budget <= 0) return false;
     context_.charge_work(kRowCost);
     begin_record(writer);
-    for (const Value& value : rows_.get_row(encoded_count_)) {
-      encode_row_value(writer, value, context_);
-    }
+    encode_row_values(writer, rows_.get_row(encoded_count_), context_);
   }
   return true;
 }

@@ -26,25 +26,47 @@ std::optional<OperatorCursor> decode_cursor(ByteReader& reader) {
   return cursor;
 }
 
-template <typename Encoder>
-void encode_slots(ByteWriter& writer, std::span<const Slot> slots, const Frame& frame,
-                  Encoder encode_other_value) {
+constexpr std::size_t kMaxShortValueBytes = 48;
+
+// As Value::encode_simple_value, and also for a string that fits kMaxShortValueBytes, such as a
+// UUID. It never replaces one by a digest.
+[[gnu::always_inline]] inline char* encode_short_value(const Value& value, char* output) {
+  if (!value.is_string()) return value.encode_simple_value(output);
+  const std::string_view text = value.get_string();
+  if (text.size() > kMaxShortValueBytes - 2) return nullptr;
+  output[0] = static_cast<char>(ValueType::kString);
+  output[1] = static_cast<char>(text.size());
+  return std::ranges::copy(text, output + 2).out;
+}
+
+// Encodes `get_value(element)` for each of `elements`.
+template <typename Element, typename Getter, typename Encoder>
+void encode_value_range(ByteWriter& writer, std::span<const Element> elements, Getter get_value,
+                        Encoder encode_other_value) {
   // One append per row is several times faster than one per byte or field.
-  std::array<char, 8 * Value::kMaxSimpleWireBytes> buffer;
+  std::array<char, 8 * kMaxShortValueBytes> buffer;
   char* end = buffer.data();
   const auto flush_buffer = [&] {
     writer.write_raw({buffer.data(), std::exchange(end, buffer.data())});
   };
-  for (const Slot slot : slots) {
-    if (end + Value::kMaxSimpleWireBytes > buffer.data() + buffer.size()) flush_buffer();
-    if (char* value_end = frame[slot].encode_simple_value(end)) {
+  for (const Element& element : elements) {
+    const Value& value = get_value(element);
+    if (end + kMaxShortValueBytes > buffer.data() + buffer.size()) flush_buffer();
+    if (char* value_end = encode_short_value(value, end)) {
       end = value_end;
     } else {
       flush_buffer();
-      encode_other_value(frame[slot]);
+      encode_other_value(value);
     }
   }
   flush_buffer();
+}
+
+template <typename Encoder>
+void encode_slots(ByteWriter& writer, std::span<const Slot> slots, const Frame& frame,
+                  Encoder encode_other_value) {
+  encode_value_range(
+      writer, slots, [&](Slot slot) -> const Value& { return frame[slot]; }, encode_other_value);
 }
 
 void encode_live_value(ByteWriter& writer, const Value& value, bool is_in_reply, int depth,
@@ -217,6 +239,13 @@ void encode_row_value(ByteWriter& writer, const Value& value, ExecutionContext& 
   encode_live_value(writer, value, context.partitions != nullptr, 0, context);
 }
 
+void encode_row_values(ByteWriter& writer, std::span<const Value> values,
+                       ExecutionContext& context) {
+  context.charge_work(std::ssize(values) / 2);
+  encode_value_range(writer, values, std::identity(),
+                     [&](const Value& value) { encode_row_value(writer, value, context); });
+}
+
 const Value& get_shared_value(const ValueDigest& digest, const ExecutionContext& context) {
   const Value* value = context.shared_values.find_value(digest);
   if (value == nullptr) throw_malformed_message();
@@ -270,14 +299,15 @@ void decode_slots(ByteReader& reader, const ExecutionContext& context, std::span
 
 std::string_view RowEncoder::encode_values(std::uint64_t prefix, std::span<const Slot> slots,
                                            const Frame& frame, ValueEncoder encode_other_value) {
-  if ((slots.size() + 1) * Value::kMaxSimpleWireBytes <= short_row_.size()) {
+  if (kMaxVarintBytes + slots.size() * kMaxShortValueBytes <= short_row_.size()) {
     char* end = encode_varint(prefix, short_row_.data());
     for (std::size_t index = 0; index < slots.size() && end != nullptr; ++index) {
-      end = frame[slots[index]].encode_simple_value(end);
+      end = encode_short_value(frame[slots[index]], end);
     }
     if (end != nullptr) return {short_row_.data(), end};
   }
   long_row_.clear();
+  context_.charge_work(std::ssize(slots) / 2);
   // A loaded node is not shared and may be very large. Each doubling would copy it again.
   std::size_t node_bytes = 0;
   for (const Slot slot : slots) {
@@ -308,20 +338,22 @@ std::string_view RowEncoder::encode_row(const Stage& stage, std::uint32_t operat
 
 std::string_view RowEncoder::encode_sink_rows(std::span<const Value* const> columns,
                                               std::size_t& row_count) {
-  long_row_.resize(
-      std::max(long_row_.size(), row_count * (1 + columns.size() * Value::kMaxSimpleWireBytes)));
+  // Most values are simple, so this usually has room for all rows.
+  const std::size_t max_row_bytes = 1 + columns.size() * kMaxShortValueBytes;
+  const std::size_t typical_row_bytes = 1 + columns.size() * Value::kMaxSimpleWireBytes;
+  long_row_.resize(std::max(long_row_.size(), row_count * typical_row_bytes + max_row_bytes));
+  const char* const last_row_begin = long_row_.data() + long_row_.size() - max_row_bytes;
   char* end = long_row_.data();
-  for (std::size_t row = 0; row < row_count; ++row) {
+  std::size_t row = 0;
+  for (; row < row_count && end <= last_row_begin; ++row) {
     char* row_end = end;
     *row_end++ = static_cast<char>(kSinkRowTag);
-    for (const Value* column : columns) {
-      row_end = column[row].encode_simple_value(row_end);
-      if (row_end != nullptr) continue;
-      row_count = row;
-      return {long_row_.data(), end};
-    }
+    for (std::size_t index = 0; index < columns.size() && row_end != nullptr; ++index)
+      row_end = encode_short_value(columns[index][row], row_end);
+    if (row_end == nullptr) break;
     end = row_end;
   }
+  row_count = row;
   return {long_row_.data(), end};
 }
 

@@ -139,6 +139,8 @@ void encode_global_slots(ByteWriter& writer, std::span<const Slot> slots, const 
 void encode_key_value(ByteWriter& writer, const Value& value, ExecutionContext& context);
 // As encode_key_value; a storage server also adds the definition to its reply.
 void encode_row_value(ByteWriter& writer, const Value& value, ExecutionContext& context);
+void encode_row_values(ByteWriter& writer, std::span<const Value> values,
+                       ExecutionContext& context);
 void decode_slots(ByteReader& reader, const ExecutionContext& context, std::span<const Slot> slots,
                   Frame& frame);
 
@@ -168,7 +170,7 @@ class RowEncoder {
     return encode_values(kSinkRowTag, stage.row_slots.back(), frame, encode_row_value);
   }
   // Concatenates the results of encode_sink_row for up to `row_count` rows, whose values are in one
-  // array per slot. It stops at a value that encode_simple_value rejects, and updates `row_count`.
+  // array per slot. It stops at a value with a long encoding, and updates `row_count`.
   std::string_view encode_sink_rows(std::span<const Value* const> columns, std::size_t& row_count);
   // As encode_row, for a row that stays on this server.
   std::string_view encode_key(const Stage& stage, std::uint32_t operator_index,
@@ -184,7 +186,7 @@ class RowEncoder {
                                  const Frame& frame, ValueEncoder encode_other_value);
 
   ExecutionContext& context_;
-  std::array<char, 8 * Value::kMaxSimpleWireBytes> short_row_;
+  std::array<char, 400> short_row_;
   std::string long_row_;
 };
 

@@ -29,5 +29,21 @@ TEST(RequestHeaderTest, TimeOffsetOutOfRangeIsRefused) {
   EXPECT_FALSE(decode_time_offset(encode_header(kMaxTimestampMs + 1)));
 }
 
+TEST(WireFormat, RowValuesHaveTheEncodingOfSingleValues) {
+  std::vector<Value> values{Value::make_float(0.5), Value(), Value::make_int(-1)};
+  for (std::size_t length = 0; length < 140; ++length)
+    values.push_back(Value::make_string(std::string(length, 'x')));
+  const QuerySettings settings;
+  ExecutionContext context(settings);
+  std::string encoded;
+  ByteWriter writer(encoded);
+  encode_row_values(writer, values, context);
+
+  std::string expected;
+  ByteWriter expected_writer(expected);
+  for (const Value& value : values) value.encode(expected_writer);
+  EXPECT_EQ(encoded, expected);
+}
+
 }  // namespace
 }  // namespace epochgraph
