@@ -1,5 +1,8 @@
 // Queries give the same rows, or the same error, whether their rows pass the operators in batches
 // or one by one.
+#include <absl/cleanup/cleanup.h>
+
+#include "base/query_isolation.h"
 #include "tests/queries/payment_graph.h"
 
 namespace epochgraph {
@@ -46,6 +49,10 @@ struct Layout {
   InProcessOptions options;
   bool splits_hub = false;
 };
+
+void PrintTo(const Layout& layout, std::ostream* stream) {  // NOLINT(readability-identifier-naming)
+  *stream << layout.options.partition_count << " partitions, budget " << layout.options.work_budget;
+}
 
 class ColumnBatchTest : public testing::TestWithParam<Layout> {
  protected:
@@ -131,6 +138,19 @@ TEST(ColumnBatch, HubSelectsItsBestGroupsInOneRound) {
       fmt::format("{} WITH c, sum(p.id) AS n ORDER BY n DESC LIMIT 2 RETURN n", kPatterns[0]));
   EXPECT_THAT(answer.rows, testing::ElementsAre("[11997]", "[11993]"));
   EXPECT_EQ(answer.counters.round_count, 1U);
+}
+
+TEST(ColumnBatch, HubSendsItsGroupsInPagesIfMemoryIsLow) {
+  PaymentGraph graph({.settings = {.threshold_shift = 6}}, false);
+  const std::string text =
+      fmt::format("{} WITH p.amount AS amount, sum(1) AS n ORDER BY amount LIMIT 1 RETURN amount",
+                  kPatterns[0]);
+  EXPECT_EQ(graph.run_query(text).counters.round_count, 1U);
+  enable_query_isolation([] { return std::uint64_t{64} << 10; });
+  const absl::Cleanup disable_isolation = [] { enable_query_isolation(nullptr); };
+  const PaymentGraph::Answer answer = graph.run_query(text);
+  EXPECT_THAT(answer.rows, testing::ElementsAre("[0]"));
+  EXPECT_GT(answer.counters.round_count, 1U);
 }
 
 TEST(ColumnBatch, LongStringsAndOldVersionsGiveTheRowsOfTheirEpoch) {

@@ -204,6 +204,7 @@ class FragmentExecution::Implementation final : public PipelineHost {
     if (next_stage_ != nullptr && stage.grouped_scan) start_group_selector(stage);
     reply_.push_back(static_cast<char>(ReplyKind::kRows));
     page_bytes_ = header.page_bytes;
+    max_group_bytes_ = 0;
     value_bytes_ = payload_bytes - reader.get_remaining().size();
     unloaded_rows_ = reader.get_remaining();
     load_next_rows();
@@ -329,14 +330,22 @@ class FragmentExecution::Implementation final : public PipelineHost {
     return context_.shared_values.reply_definitions.size() + reply_.size() + sink_rows_.size();
   }
 
-  bool is_page_full() const {
+  bool is_page_full() {
     const std::size_t sink_bytes = (sink_ != nullptr ? sink_->get_byte_count() : 0) +
                                    (selects_groups_ ? group_selector_->get_byte_count() : 0);
     if (get_reply_bytes() + sink_bytes / kSinkExpansion <= page_bytes_) return false;
+    return !has_all_groups() || (sink_bytes > max_group_bytes_ && !try_double_groups(sink_bytes));
+  }
+
+  // Lets the groups grow beyond a page, if that risks no error.
+  bool try_double_groups(std::size_t group_bytes) {
     const QuerySettings& settings = context_.settings;
-    return !has_all_groups() || sink_bytes / kSinkExpansion > page_bytes_ * kLocalGroupPageCount ||
-           std::cmp_greater(sink_bytes,
-                            std::min(settings.max_memory_bytes, settings.max_reply_bytes) / 4);
+    const std::size_t limit_bytes =
+        std::min<std::size_t>(page_bytes_ * kSinkExpansion * kLocalGroupPageCount,
+                              std::min(settings.max_memory_bytes, settings.max_reply_bytes) / 4);
+    max_group_bytes_ = std::min(2 * group_bytes, limit_bytes);
+    return group_bytes < limit_bytes &&
+           run_isolated([&] { require_spare_memory(group_bytes, 2 * group_bytes); });
   }
 
   void check_reply_size() const {
@@ -422,7 +431,8 @@ class FragmentExecution::Implementation final : public PipelineHost {
   bool selects_groups_ = false;
   Phase phase_ = Phase::kRunning;
   std::size_t page_bytes_ = 0;
-  std::size_t value_bytes_ = 0;  // Of the global and shared values in the request.
+  std::size_t max_group_bytes_ = 0;  // What try_double_groups has allowed.
+  std::size_t value_bytes_ = 0;      // Of the global and shared values in the request.
   std::string_view unloaded_rows_;
   std::string request_copy_;  // Holds `unloaded_rows_` after start().
   WorkBudget slice_budget_ = 0;
