@@ -17,7 +17,8 @@ std::vector<Suppression> Snapshot::read_suppressions(LabelId label, std::size_t 
   const ReplicatedStore& replicated = *store_->replicated.get_store();
   if (std::ranges::count(replicated.list_suppressed_labels(), label) == 0) return {};
   std::vector<ReplicatedColumn::Entry> entries;
-  replicated.read_shard({label, kSuppressionProperty}, shard_index, state_->epoch, entries);
+  replicated.read_shard({label, kSuppressionProperty}, shard_index, state_->epoch,
+                        /*verifies_lookups=*/false, entries);
   std::vector<Suppression> suppressions;
   const SuppressionTime time{state_->timestamp, state_->catalog->confirmed_gap_ms};
   // A restored cluster starts at its clocks' time, which has the effect of a confirmation.

@@ -41,8 +41,9 @@ EdgeWriter::RowLookup::RowLookup(Store& store, const NodeRecord& node, Adjacency
 bool EdgeWriter::RowLookup::seek_row(const EdgeKey& sought) {
   key = sought;
   editor.seek_block(key);
-  index = editor.get_block()->find_lower_bound(key);
-  return editor.get_block()->has_key_at(index, key);
+  const EdgeBlock& block = *editor.get_block();
+  index = block.find_lower_bound(key);
+  return block.has_key_at(index, key);
 }
 
 bool EdgeWriter::RowLookup::find_row(const EdgeKey& sought) {
@@ -252,8 +253,9 @@ UndoChain EdgeWriter::append_undo(UndoChain undo, const ListId& list, const Edge
   return undo;
 }
 
-inline void EdgeWriter::release_text(const RowLayout& layout, std::size_t column, const Cell& cell,
-                                     UndoChain undo) {
+[[gnu::always_inline]] inline void EdgeWriter::release_text(const RowLayout& layout,
+                                                            std::size_t column, const Cell& cell,
+                                                            UndoChain undo) {
   if (cell.is_null) return;
   if (undo.head >= store_.log.get_start() && is_text_address(cell.value) &&
       get_cell_text(cell.value).size() > kMaxUndoTextBytes) {

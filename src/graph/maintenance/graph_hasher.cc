@@ -64,7 +64,8 @@ class GraphHasher::Implementation {
         min_element_count_(min_element_count),
         range_(range),
         walker_(store_, kNodeRoles, range),
-        replicated_values_(store_.replicated, *state_.catalog, state_.epoch) {
+        replicated_values_(store_.replicated, *state_.catalog, state_.epoch,
+                           /*verifies_lookups=*/true) {
     replicated_values_.select_hashes(range.first, range.last);
     const std::vector<EdgeTypeDefinition>& types = state_.catalog->schema.edge_types;
     for (std::size_t type = 0; type < types.size(); ++type)
@@ -135,12 +136,7 @@ class GraphHasher::Implementation {
   // Returns false if there is none left.
   bool hash_replicated_value(WorkBudget& budget) {
     const std::optional<ReplicatedCursor::Item> item = replicated_values_.read_item(budget);
-    // A damaged Bloom filter or probe sequence hides a value from lookups, but not from the cursor.
-    if (item && !store_.replicated.get_store()
-                     ->get_value(item->key, item->update.property, state_.epoch)
-                     .is_null()) {
-      add_element(hash_key(item->key) + hash_property(item->update, budget));
-    }
+    if (item) add_element(hash_key(item->key) + hash_property(item->update, budget));
     return item.has_value() || !replicated_values_.is_at_end();
   }
 

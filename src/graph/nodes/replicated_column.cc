@@ -255,14 +255,20 @@ void ReplicatedColumn::read_values(
   }
 }
 
-void ReplicatedColumn::read_shard(std::size_t shard_index, Epoch epoch,
+void ReplicatedColumn::read_shard(std::size_t shard_index, Epoch epoch, bool verifies_lookups,
                                   std::vector<Entry>& entries) const {
   if (shards_.empty()) return;
   const Shard& shard = shards_[shard_index];
+  const auto is_findable = [&](const Slot& slot) {
+    const std::uint64_t hash = compute_hash(get_key(slot).low);
+    return has_filter_bits(filter_[scale_hash(hash, filter_.size())], hash) &&
+           find_slot(shards_[get_shard_index(hash)], get_key(slot), hash).words == slot.words;
+  };
   for (std::size_t index = 0; index < shard.capacity; ++index) {
     const Slot slot = get_slot(shard, index);
     const Version version = find_version(slot, epoch);
-    if (!version.is_null()) entries.push_back({get_key(slot), decode_version(version)});
+    if (!version.is_null() && (!verifies_lookups || is_findable(slot)))
+      entries.push_back({get_key(slot), decode_version(version)});
   }
 }
 

@@ -46,8 +46,10 @@ class ReplicatedColumn {
                    absl::FunctionRef<void(std::size_t, const Scalar&)> visitor) const;
   // Prefetches what get_value reads for the keys with these NodeKey::low.
   void prefetch_values(std::span<const std::uint64_t> key_lows) const;
-  // Appends the non-null values of one shard, in no specified order.
-  void read_shard(std::size_t shard_index, Epoch epoch, std::vector<Entry>& entries) const;
+  // Appends the non-null values of one shard, in no specified order. With `verifies_lookups`, it
+  // omits those that a damaged Bloom filter or probe sequence hides from get_value.
+  void read_shard(std::size_t shard_index, Epoch epoch, bool verifies_lookups,
+                  std::vector<Entry>& entries) const;
   // `epoch` is at least that of all earlier calls.
   void set_value(const NodeKey& key, const Scalar& value, Epoch epoch, WorkBudget& budget);
 

@@ -80,10 +80,11 @@ void ReplicatedStore::prefetch_values(const ReplicatedProperty& property,
 }
 
 void ReplicatedStore::read_shard(const ReplicatedProperty& property, std::size_t shard_index,
-                                 Epoch epoch, std::vector<ReplicatedColumn::Entry>& entries) const {
+                                 Epoch epoch, bool verifies_lookups,
+                                 std::vector<ReplicatedColumn::Entry>& entries) const {
   const ReadLatchScope scope;
   latch_.hold_shared();
-  find_column(property, epoch)->read_shard(shard_index, epoch, entries);
+  find_column(property, epoch)->read_shard(shard_index, epoch, verifies_lookups, entries);
 }
 
 void ReplicatedStore::erase_unused_properties(std::vector<ReplicatedProperty>& properties,

@@ -51,7 +51,7 @@ class ReplicatedStore {
                        Epoch epoch) const;
   // See ReplicatedColumn::read_shard.
   void read_shard(const ReplicatedProperty& property, std::size_t shard_index, Epoch epoch,
-                  std::vector<ReplicatedColumn::Entry>& entries) const;
+                  bool verifies_lookups, std::vector<ReplicatedColumn::Entry>& entries) const;
   // True if the suppression key `key` has a deadline after `time` at `epoch`.
   bool is_suppressed(const NodeKey& key, Epoch epoch, const SuppressionTime& time) const {
     const Scalar deadline = get_value(key, kSuppressionProperty, epoch);

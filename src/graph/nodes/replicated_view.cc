@@ -54,8 +54,11 @@ bool ReplicatedView::apply_step(WorkBudget& budget) {
   return !next_;
 }
 
-ReplicatedCursor::ReplicatedCursor(const ReplicatedView& view, const Catalog& catalog, Epoch epoch)
-    : pin_(view.get_store(), epoch), properties_(list_columns(*view.get_store(), catalog)) {
+ReplicatedCursor::ReplicatedCursor(const ReplicatedView& view, const Catalog& catalog, Epoch epoch,
+                                   bool verifies_lookups)
+    : pin_(view.get_store(), epoch),
+      verifies_lookups_(verifies_lookups),
+      properties_(list_columns(*view.get_store(), catalog)) {
   pin_.get_store()->erase_unused_properties(properties_, epoch);
 }
 
@@ -79,7 +82,7 @@ std::optional<ReplicatedCursor::Item> ReplicatedCursor::read_item(WorkBudget& bu
     const ReplicatedProperty& property = properties_[position_ % properties_.size()];
     property_ = property.property;
     pin_.get_store()->read_shard(property, position_ / properties_.size(), pin_.get_epoch(),
-                                 entries_);
+                                 verifies_lookups_, entries_);
   }
   const auto [key, value] = entries_.back();
   entries_.pop_back();

@@ -66,8 +66,9 @@ class ReplicatedCursor {
     PropertyUpdate update;
   };
 
-  // `catalog` is that of `epoch`.
-  ReplicatedCursor(const ReplicatedView& view, const Catalog& catalog, Epoch epoch);
+  // `catalog` is that of `epoch`. See ReplicatedColumn::read_shard for `verifies_lookups`.
+  ReplicatedCursor(const ReplicatedView& view, const Catalog& catalog, Epoch epoch,
+                   bool verifies_lookups = false);
 
   // Restarts with the part of the nodes that an inclusive range of hashes selects on every server.
   void select_hashes(std::uint64_t first_hash, std::uint64_t last_hash);
@@ -77,6 +78,7 @@ class ReplicatedCursor {
 
  private:
   ReplicatedPin pin_;
+  bool verifies_lookups_;
   std::vector<ReplicatedProperty> properties_;
   // The next shard is position_ / properties_.size(), and the remainder indexes its property.
   std::size_t position_ = 0;
