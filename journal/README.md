@@ -43,6 +43,7 @@ figures are those of the commits that they describe; [docs/](../docs) has the cu
 | [Kafka sources](design/kafka-source.md) | Fencing consumers; counting lag as staleness |
 | [Bolt](design/bolt.md) | Mapping sessions and transactions to epochs |
 | [Write path](design/write-path.md) | Apply, versions of a bulk load, the slice cache and restart time |
+| [The cost of a record](design/apply-cost.md) | Instructions of apply, AES checksums, node deletes, and where the bytes are |
 | [Resident memory](design/resident-memory.md) | Every byte of a loaded replica; insert epochs; compaction between sweeps |
 | [Bulk load speed](design/bulk-load-speed.md) | Why pinning slowed loads, and when a loop leaves its CPU |
 | [Import](design/import.md) | Validating and resuming CSV loads |

@@ -11,7 +11,7 @@ namespace epochgraph::bench {
 namespace {
 
 // As in storage/log.
-constexpr WorkBudget kApplyStepBudget = 1'000;
+constexpr WorkBudget kApplyStepBudget = 2'000;
 constexpr WorkBudget kBackgroundStepBudget = 10'000;
 constexpr int kMaxMaintenanceStepsPerEpoch = 4;
 constexpr std::uint64_t kEpochsPerHubSample = 100;

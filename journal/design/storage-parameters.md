@@ -124,11 +124,11 @@ compared.
 | Record digest | The applied records and what they found | Every second |
 | Graph hash | Live nodes, edges and replicated properties, read back from the store | A sample every 4 s |
 
-A sample has at least 8,000 elements and at least 1/512 of the nodes with their edges, so the samples cover any partition
+A sample has at least 50,000 elements and at least 1/512 of the nodes with their edges, so the samples cover any partition
 within 34 minutes. The hash does not depend on the layout of blocks, on sweeps or on the progress of a split.
 
 Replicas may differ in their indexes, so each checks its own against its nodes and edges: the property indexes, and the keys,
-ranges, totals and indexes of [long lists](#long-lists). Every 4 s it checks its share of 60,000 elements per server or 1/512 of the partition,
+ranges, totals and indexes of [long lists](#long-lists). Every 4 s it checks 20,000 elements or 1/512 of the partition,
 whichever is more. On a mismatch the node stops with `the memory of partition N is damaged`. Its next start rebuilds the indexes.
 
 Each node record has a 21-bit checksum of its id's text and its latest properties, except for the bytes of strings above 256 bytes.

@@ -120,6 +120,7 @@ None is written below that version. A field that a message gains is a `TrailingF
 | Catalog, version 4 | The bulk load (`src/format/stored_load.h`), the merging hub, `has_suppressions`, the pending gap of epoch time, the sum of confirmed gaps, the count of destructive changes, each server's site and `awaits_replicas`, and each definition's merge rule and drop |
 | Log entry | The surcharge of its batches, at its end; the command `ChangeLoad`; the record tags `0xfe` and `0xff`, for the edge copies of a hub merge |
 | Record | Bit `0x40` of the operation is `if_exists`. Property `0xffff` of a node delete is its suppression. Operation 5, in backups, is a suppression's deadline. |
+| Slice of a partition | The record tag `0xfd`: a node delete that has the key instead of the string id (`src/model/keyed_delete.h`) |
 | Checkpoint | Those deadlines, as the replicated property `0xffff`. A relative one has a bias of -2^52 (`src/model/suppression.h`). |
 | Stream state, version 4 | The sum of the hashes, and the positions at which a drop changed the encoding. The samples of earlier versions are ignored. |
 | Position slice, version 2 | Sums, the positions of sources and bulk loads, and the sources' anchors |
