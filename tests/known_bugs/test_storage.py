@@ -100,7 +100,8 @@ def start_slow_copy(start_cluster, bytes_per_second: int) -> tuple[Client, list[
 
     No node can move the data of the copy to its disk.
     """
-    settings = {"retention_ms": 200, "transfer_bytes_per_second": bytes_per_second}
+    # Each of the two peers sends half.
+    settings = {"retention_ms": 200, "transfer_bytes_per_second": bytes_per_second // 2}
     settings |= {"max_log_bytes": 32 << 20, "catch_up_log_bytes": 1 << 20}
     cluster = start_cluster(settings, partitions=1, replicas=3, sequencers=1, gateways=1)
     client = cluster.create_client()
