@@ -52,3 +52,6 @@ instead of using a window. All sections start together, so a slow peer is not re
 - A copy from several peers may have the damage of any of them. Its [origin](../../src/rpc/dispute_messages.h) is then `kSeveralCopySources`, and its digest forms a majority with none until the samples have covered it.
 - Headers differ while only some replicas have built a hub's fragment. One of six copies in a history that splits hubs constantly fell back for that reason.
 - Under a rate limit per peer, the simulated copies take half as long; three tests that depend on a copy's duration had their rates halved.
+
+From an empty disk to a stored checkpoint of 311 MB, on ten CPUs of a busy machine without load on the cluster: 6.3, 6.3 and 6.4 s before; 7.4, 4.2 and 3.8 s after.
+The runs did not alternate, other changes lie between the two builds, and the slow first run is not explained.

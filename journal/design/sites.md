@@ -29,12 +29,16 @@ The [quorum rule](six-voters.md) counts a site as one domain, because a site los
 
 **Wrong guess.** The 145 ms were first blamed on a new leader's old progress reports, which would mark healthy replicas as impaired. Ignoring that mark for local replicas changed no figure, and was removed.
 
-No timeout had to change. Witnesses are chosen from the gateway's site first, and one in another site never moves to the front of the list.
+One of 1,000 random seeds exceeded the simulation's 20 s for a source to catch up: its operator had to skip dozens of invalid messages one by one, at 0.65 s each.
+Seeds with sites have 60 s for that step.
+
+No timeout of the servers had to change. Witnesses are chosen from the gateway's site first, and one in another site never moves to the front of the list.
 
 ## Real processes
 
 The kernel has no `netem`, so `tests/history/delayed_links.py` routes the packets between sites through a TUN device and a delaying process.
-With six hosts on a busy machine, acknowledgements resumed 0.54 and 0.56 s after the leader's site was cut off.
+With six hosts on two busy CPUs, acknowledgements resumed 0.25 to 0.98 s after the leader's site was cut off, in 31 runs.
+Two runs failed at the same moment, with repeated elections although no server's loop had stalled. The delaying process had probably been starved; it now reads in batches at a raised priority, and no run has failed since.
 
 ## Not done
 

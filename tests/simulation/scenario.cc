@@ -275,7 +275,9 @@ class Scenario {
     if (origin_ == nullptr &&
         !run_until([&] { return !schema_changes_.has_unacknowledged_change(); }, kRecoveryTimeout))
       return report_no_progress("after the faults, a schema change is not acknowledged");
-    if (!run_until([&] { return !source_operator_.is_running(); }, kRecoveryTimeout)) {
+    // The operator skips each invalid message by itself, which takes several commits across sites.
+    const Duration source_timeout = kRecoveryTimeout * (settings_.site_round_trip > 0s ? 3 : 1);
+    if (!run_until([&] { return !source_operator_.is_running(); }, source_timeout)) {
       return report_no_progress(
           "after the faults, the source neither catches up nor halts as expected: " +
           source_operator_.get_last_reply());
