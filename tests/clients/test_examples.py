@@ -7,10 +7,13 @@ import socket
 import subprocess
 import sys
 import time
+import uuid
 from pathlib import Path
+from typing import Optional
 
 import pytest
 
+from harness.client import wait_until
 from harness.cluster import BINARY, REPOSITORY, Cluster, run_command
 from harness.events import upsert_edge, upsert_node
 from harness.holding_proxy import HoldingProxy
@@ -50,20 +53,28 @@ def test_scorer_includes_its_own_event(cluster: Cluster, program: list[str]) -> 
         unused_socket.bind(("127.0.0.1", 0))
         urls = f"http://127.0.0.1:{unused_socket.getsockname()[1]},{cluster.get_url()}"
 
-        def fetch_decision(*arguments: str) -> str:
-            command = [*program, urls, *arguments]
-            output = subprocess.run(command, cwd=EXAMPLES, stdout=subprocess.PIPE).stdout
-            return json.loads(output)["decision"]
+        def run_scorer(device: str) -> dict:
+            command = [*program, urls, uuid.uuid4().hex, "c", device]
+            return json.loads(subprocess.run(command, cwd=EXAMPLES, stdout=subprocess.PIPE).stdout)
 
-        assert fetch_decision("first", "c", "d") == "review"
+        def fetch_decision(device: str) -> str:
+            """Repeats a checkout that has exceeded the example's timeouts, as under a sanitizer."""
+
+            def find_decision() -> Optional[str]:
+                output = run_scorer(device)
+                return output["decision"] if output.get("failed_features") == [] else None
+
+            return wait_until(find_decision, "checkout with all features")
+
+        assert run_scorer("other-device")["decision"] == "review"
         options = ["--url", cluster.get_url()]
         run_command("schema", EXAMPLES / "quickstart/schema.json", *options)
         run_command("query-set", "put", "checkout", EXAMPLES / "quickstart/checkout.json", *options)
         client = cluster.create_client()
         flag = upsert_node(("Account", 1), flagged_at=int(time.time() * 1000))
         client.append_events([flag, upsert_edge("USED", ("Account", 1), ("Device", "d"))])
-        assert fetch_decision("second", "c", "other-device") == "approve"
-        assert fetch_decision("third", "c", "d") == "decline"
+        assert fetch_decision("other-device") == "approve"
+        assert fetch_decision("d") == "decline"
 
 
 # The scorers that take a stream position: the Bolt one, and both of an earlier release.

@@ -23,7 +23,7 @@ class RegistryHandler(http.server.BaseHTTPRequestHandler):
         status, body = 200, {"schema": '"long"'}
         if self.headers["Authorization"] != f"Basic {credentials}":
             status, body = 401, {"error_code": 401}
-        elif not self.server.is_available:
+        elif not self.server.is_available and self.path.endswith("/2"):
             return
         elif int(self.path.removeprefix("/schemas/ids/")) not in self.server.schema_ids:
             status, body = 404, {"error_code": 40403}

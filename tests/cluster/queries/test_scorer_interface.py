@@ -149,14 +149,12 @@ def test_pipelined_replies_have_ascending_epochs(client: Client) -> None:
 def test_reply_counts_suppressed_upserts(client: Client) -> None:
     client.append_events([suppress_node(("Card", "erased"))])
 
-    def fetch_counts() -> list:
-        counts = [
-            post_queries(client, **make_checkout(card)).get_success_body()["suppressed_count"]
-            for card in ("erased", "kept")
-        ]
-        return [] if None in counts else counts
+    def fetch_count(card: str) -> list[int]:
+        count = post_queries(client, **make_checkout(card)).get_success_body()["suppressed_count"]
+        return [] if count is None else [count]
 
-    assert wait_until(fetch_counts, "known counts") == [1, 0]
+    assert wait_until(lambda: fetch_count("erased"), "known count") == [1]
+    assert wait_until(lambda: fetch_count("kept"), "known count") == [0]
 
 
 def test_query_set_replies_like_the_inline_form(cluster: Cluster, client: Client) -> None:
@@ -265,7 +263,7 @@ def test_ids_and_sets_survive_a_restart_and_sets_a_restore(
     definition = json.dumps({"queries": FEATURES})
     run_command("query-set", "put", "checkout", "-", "--url", source.get_url(), input=definition)
     # A time ahead of the clock keeps the id valid during a slow restart.
-    request_time = int(time.time() * 1000) + 25_000
+    request_time = int(time.time() * 1000) + 20_000
     checkout = make_checkout(queries=None, query_set="checkout", request_time=request_time)
     assert post_queries(source.create_client(), **checkout).body["acknowledged_seq"] == 1
     source.signal_nodes([node["id"] for node in source.get_nodes()], signal.SIGKILL)
