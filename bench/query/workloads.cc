@@ -4,6 +4,7 @@
 
 #include <fstream>
 
+#include "bench/payments/combined_statement.h"
 #include "bench/payments/query_mix.h"
 #include "cypher/value/value_json.h"
 
@@ -27,7 +28,7 @@ void load_graph(InProcessCluster& cluster, const GraphShape& shape) {
   }
 }
 
-Value draw_parameters(const GraphShape& shape, CheckoutQuery kind, Random& random) {
+Value draw_parameters(const GraphShape& shape, std::optional<CheckoutQuery> kind, Random& random) {
   const std::uint64_t payment_count = shape.get_size().payment_count;
   const std::uint64_t payment =
       payment_count - random.draw_below(payment_count / kRecentPaymentDivisor);
@@ -35,6 +36,22 @@ Value draw_parameters(const GraphShape& shape, CheckoutQuery kind, Random& rando
   format_query_parameters(shape, kind, payment, parameters);
   simdjson::dom::parser parser;
   return get_or_throw(convert_json_to_value(parser.parse(parameters)));
+}
+
+// All templates for the same payment: as consecutive queries, and as one statement of CALLs.
+void add_checkout_groups(const GraphShape& shape, std::size_t call_count, Random& random,
+                         std::vector<QueryGroup>& groups) {
+  const std::vector<QueryTemplate>& templates = get_checkout_templates(shape.get_profile());
+  const std::string combined_text = format_combined_statement(templates);
+  QueryGroup separate{"checkout"};
+  QueryGroup combined{"checkout_calls"};
+  while (separate.calls.size() < call_count) {
+    const Value parameters = draw_parameters(shape, std::nullopt, random);
+    for (const QueryTemplate& query : templates) separate.calls.push_back({query.text, parameters});
+    combined.calls.push_back({combined_text, parameters});
+  }
+  groups.push_back(std::move(separate));
+  groups.push_back(std::move(combined));
 }
 
 }  // namespace
@@ -64,6 +81,7 @@ std::vector<QueryGroup> load_payments(InProcessCluster& cluster, const GraphShap
     }
   }
   groups.push_back(std::move(mix));
+  if (shape.get_profile().is_checkout) add_checkout_groups(shape, call_count, random, groups);
   return groups;
 }
 
