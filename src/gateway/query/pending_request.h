@@ -10,6 +10,7 @@
 
 #include "gateway/freshness/freshness_monitor.h"
 #include "gateway/query/query_types.h"
+#include "gateway/query/request_slots.h"
 #include "gateway/scorer/request_preparation.h"
 
 namespace epochgraph {
@@ -67,6 +68,7 @@ struct PendingRequest {
   bool is_time_unconfirmed = false;  // See TimelineEntry.
   std::uint64_t session_index = 0;   // Session::get_begun_count after its start.
   std::size_t unfinished_count = 0;
+  RequestSlots slots;
   std::size_t result_bytes = 0;
 
   bool has_epoch() const { return state >= RequestState::kExecuting; }

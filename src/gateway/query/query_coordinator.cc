@@ -335,7 +335,7 @@ void QueryCoordinator::continue_statements(std::uint64_t id, Request& request, s
     if (statement.timeout) schedule_expiry(std::max(deadline, now), now);
     const std::uint64_t run_id =
         runner_.start_statement({id, index, std::move(statement.plan), statement.parameters,
-                                 snapshot, deadline, max_silence, &statement.usage},
+                                 snapshot, deadline, max_silence, &statement.usage, &request.slots},
                                 may_run_now, now);
     if (request.unfinished_count == count) statement.run_id = run_id;
   }

@@ -350,6 +350,22 @@ TEST_F(QueryCoordinatorTest, BoundedQueriesStopWaitingForASilentPartition) {
   EXPECT_FALSE(send_query(kStorageQuery, options).result);
 }
 
+TEST_F(ImmediateReplyTest, EndedStatementsRetainTheirSlotsWhileTheirRequestRuns) {
+  constexpr std::string_view kText = "UNWIND $ids AS id MATCH (a:A {id: id}) RETURN count(a)";
+  const Statement immediate{kText, Value::make_map({{"ids", Value::make_list({})}})};
+  const Statement waiting{
+      .text = kText, .parameters = Value::make_map({{"ids", Value::make_int(1)}}), .timeout = 3ms};
+  ASSERT_TRUE(send_request({{immediate}}).result);
+  send_request({{waiting, immediate, immediate}});
+  EXPECT_TRUE(send_request({{immediate}}).result);
+  cluster.run_for(5ms);
+  send_request({{waiting, immediate, immediate, immediate}});
+  auto& queued = send_request({{immediate}});
+  EXPECT_EQ(get_metric("queries_queued"), 1);
+  EXPECT_TRUE(queued.wait_for_result(cluster)->results.at(0));
+  EXPECT_LT(queued.elapsed, 5ms);
+}
+
 TEST_F(QueryCoordinatorTest, RefusesAtOnceWhenTheQueueIsTooSlowOrFull) {
   for (int index = 0; index < 49; ++index) send_query(kStorageQuery);
   cluster.run_for(10ms);

@@ -25,6 +25,8 @@ constexpr std::array kInteractiveClasses{CostClass::kCheap, CostClass::kUnknown,
                                          CostClass::kCostly};
 // A costly statement takes this many of the slots that the concurrency limit allows.
 constexpr std::int64_t kSlotsPerCostlyStatement = 16;
+// Retained slots count up to this share of the limit, so a few slow statements block no others.
+constexpr std::int64_t kMaxRetainedPercent = 75;
 constexpr std::int64_t kExpensivePerCostlyWork = 10;
 
 }  // namespace
@@ -63,9 +65,11 @@ std::int64_t StatementRunner::get_count(Phase phase) const {
 }
 
 bool StatementRunner::has_free_slot(CostClass cost) const {
-  return admissions_[static_cast<int>(cost)].get_count(Phase::kInteractive) *
-             (cost == CostClass::kCostly ? kSlotsPerCostlyStatement : 1) <
-         concurrency_limit_.get_limit();
+  const std::int64_t limit = concurrency_limit_.get_limit();
+  const std::int64_t count = admissions_[static_cast<int>(cost)].get_count(Phase::kInteractive);
+  if (cost == CostClass::kCostly) return count * kSlotsPerCostlyStatement < limit;
+  if (cost != CostClass::kCheap) return count < limit;
+  return count + std::min(retained_slot_count_, limit * kMaxRetainedPercent / 100) < limit;
 }
 
 Duration StatementRunner::get_queue_delay(CostClass cost, MonotonicTime now) const {
@@ -337,6 +341,7 @@ void StatementRunner::release_run(std::uint64_t id, Run& run) {
   metrics_.edge_count += run.edge_count;
   if (run.task.usage != nullptr) run.task.usage->edge_count += run.edge_count;
   run.edge_count = 0;
+  if (run.phase == Phase::kInteractive) release_slot(run);
   run.task = {};
   run.is_slice_posted = false;
   if (run.phase == Phase::kLowRunning) low_running_count_.add_amount(-1);
@@ -366,9 +371,23 @@ void StatementRunner::set_phase(Run& run, Phase phase) {
   GRAPH_CHECK(phase > run.phase && get_phase_count(run) > 0,
               "a statement moves from phase {} to {}", static_cast<int>(run.phase),
               static_cast<int>(phase));
+  if (run.phase == Phase::kInteractive) release_slot(run);
+  if (phase == Phase::kInteractive && run.task.slots != nullptr) ++run.task.slots->running_count;
   --get_phase_count(run);
   run.phase = phase;
   ++get_phase_count(run);
+}
+
+void StatementRunner::release_slot(const Run& run) {
+  RequestSlots* const slots = run.task.slots;
+  if (slots == nullptr) return;
+  if (--slots->running_count == 0) {
+    retained_slot_count_ -= std::exchange(slots->retained_count, 0);
+  } else if (run.predicted_cost == CostClass::kCheap &&
+             slots->retained_count + 1 < kSlotsPerCostlyStatement) {
+    ++slots->retained_count;
+    ++retained_slot_count_;
+  }
 }
 
 void StatementRunner::schedule_admission() {

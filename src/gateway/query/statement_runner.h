@@ -32,6 +32,7 @@
 #include "gateway/query/plan_costs.h"
 #include "gateway/query/query_types.h"
 #include "gateway/query/read_dispatcher.h"
+#include "gateway/query/request_slots.h"
 #include "gateway/query/shared_query_load.h"
 #include "gateway/query/worker_execution.h"
 #include "query/coordinator/query_execution.h"
@@ -50,6 +51,7 @@ struct StatementTask {
   MonotonicTime deadline;
   Duration max_silence = Duration::max();  // See ReadParameters.
   StatementUsage* usage = nullptr;         // If set, it is increased until the statement ends.
+  RequestSlots* slots = nullptr;  // Shared by the statements of a request, which it outlives.
 };
 
 class StatementRunner final : private ReadListener {
@@ -154,6 +156,8 @@ class StatementRunner final : private ReadListener {
   void recycle_execution(std::unique_ptr<QueryExecution> execution, std::size_t max_idle_count);
   Run& get_run(std::uint64_t id);
   void set_phase(Run& run, Phase phase);
+  // For a statement that leaves Phase::kInteractive.
+  void release_slot(const Run& run);
   void schedule_admission();
   void admit_queued_runs();
   void admit_runs_of(CostClass cost, MonotonicTime now);
@@ -176,7 +180,8 @@ class StatementRunner final : private ReadListener {
   SlotPool<Run> runs_;
   std::vector<std::unique_ptr<QueryExecution>> idle_executions_;
   PlanCosts plan_costs_;
-  std::array<Admission, 4> admissions_;  // Indexed by CostClass.
+  std::array<Admission, 4> admissions_;   // Indexed by CostClass.
+  std::int64_t retained_slot_count_ = 0;  // Of CostClass::kCheap; see RequestSlots.
   SharedCounter low_running_count_;
   // Both may hold the ids of statements that have ended.
   std::deque<ReadyRun> ready_runs_;  // Their replies arrived in a full iteration.
