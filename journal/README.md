@@ -24,6 +24,7 @@ figures are those of the commits that they describe; [docs/](../docs) has the cu
 | [Query slices](design/query-slices.md) | Growing, sorting and freeing in short steps |
 | [Query breadth](design/query-breadth.md) | Counts, top-k and rewrites for other shapes of query |
 | [Partial aggregates](design/partial-aggregates.md) | Stored aggregates of long lists, for any filter and expression |
+| [Aggregating a block column by column](design/vectorized-folds.md) | Fast scans and tile builds, no branch totals, one log of changes |
 | [Windows on a hub](design/hub-windows.md) | Column sketches, sort bounds and batches for long lists |
 | [Scans and grouping](design/scans-and-grouping.md) | Prefilters; groups that finish in their partition; inline `OPTIONAL MATCH` |
 | [Query path](design/query-path.md) | What a query costs in the gateway |
@@ -333,6 +334,7 @@ One entry for each bug of 0.2.0, and for each that a fix caused: who found it, i
 - [WRONG-78: a moved last row of a file of 0.2.0 was not checked](bugs/WRONG-78-moved-last-row-of-0-2-0.md)
 - [WRONG-79: a lagging epoch time shortened a suppression](bugs/WRONG-79-suppression-in-an-unconfirmed-backup.md)
 - [WRONG-81: a replaced restore changed the schema of the restored cluster](bugs/WRONG-81-schema-of-a-replaced-restore.md)
+- [WRONG-82: partial aggregates kept the edges of a deleted neighbour](bugs/WRONG-82-joined-segments.md)
 - [CRASH-1: node deletes aborted every server, and again at each restart](bugs/CRASH-1-node-deletes-exhaust-memory.md)
 - [CRASH-2: deleting a hub while memory was short aborted all replicas](bugs/CRASH-2-hub-delete-exhausts-memory.md)
 - [CRASH-3: a schema change that added indexes aborted every server](bugs/CRASH-3-new-index-exhausts-memory.md)
@@ -414,7 +416,7 @@ One entry for each bug of 0.2.0, and for each that a fix caused: who found it, i
 - [CRASH-77: a promotion logged a page before it checked the page's cost](bugs/CRASH-77-page-logged-before-its-check.md)
 - [CRASH-78: a new leader forgets the charges of the backlog](bugs/CRASH-78-new-leader-forgets-charges.md)
 - [CRASH-79: a follower with a slow disk buffered too much of a snapshot](bugs/CRASH-79-snapshot-buffer.md)
-- [CRASH-80: the totals of a long list widen without a charge (open)](bugs/CRASH-80-uncharged-totals.md)
+- [CRASH-80: the totals of a long list widened without a charge](bugs/CRASH-80-uncharged-totals.md)
 - [CRASH-81: repeated reads kept overloaded replicas busy](bugs/CRASH-81-repeated-reads.md)
 - [CRASH-82: a node without replicas divided by zero](bugs/CRASH-82-round-without-replicas.md)
 - [SEC-1: input after a TLS `close_notify` was buffered without a limit](bugs/SEC-1-input-after-close-notify.md)

@@ -1,10 +1,10 @@
-# CRASH-80: the totals of a long list widen without a charge (open)
+# CRASH-80: the totals of a long list widened without a charge
 
 **Found by** the test of [the widening allowance](../design/capacity.md), which has the figures. It is the remainder of CRASH-75.
 
-**Cause.** Edge blocks widen only into spare space, but the totals of a long list gain a new column once per branch, and the blocks of list indexes widen freely.
-The first updates of the test's case took 2.5 times their charge. A stall has not been reproduced on a cluster.
+**Cause.** Edge blocks widen only into spare space, but the totals of a long list gained a new column once per branch.
+The first updates of the test's case took 2.5 times their charge. A stall was not reproduced on a cluster.
 
-**Possible fix, not built.** Remove the totals in favour of [partial aggregates](../design/partial-aggregates.md), or pay for both from the allowance.
+**Fix.** [The totals are removed](../design/vectorized-folds.md); a branch keeps one row count per child. The blocks of list indexes still widen freely, and stay within the charge in the test.
 
-**Test.** None. The test of the allowance skips that case.
+**Test.** `ScatteredUpdatesTakeOnlyTheirCharge` no longer skips that case.

@@ -1,5 +1,7 @@
 # Partial aggregates
 
+The totals and the thresholds below were later [replaced](vectorized-folds.md).
+
 ## Problem
 
 [Totals](lists-in-time-order.md) serve counts and sums of plain properties, with a filter on one `bool`. A null in that property,

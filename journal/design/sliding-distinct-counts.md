@@ -1,5 +1,7 @@
 # Sliding windows for distinct counts
 
+The windows later moved to [the log of the partial aggregates](vectorized-folds.md#one-log-of-changes).
+
 ## Problem
 
 The [index of repeats](distinct-neighbors.md) answers only a window that is open toward the future, without a filter, on a list in

@@ -157,8 +157,11 @@ class ShopGraph {
   }
 
   Answer run_query(std::string_view text, std::string_view parameters, Epoch epoch, bool is_plain) {
+    // Column batches share their loops with folds.
     cluster_->set_disabled_rules(
-        PlannerRuleSet().set(static_cast<std::size_t>(PlannerRule::kEdgeCounting), is_plain));
+        PlannerRuleSet()
+            .set(static_cast<std::size_t>(PlannerRule::kEdgeCounting), is_plain)
+            .set(static_cast<std::size_t>(PlannerRule::kColumnBatches), is_plain));
     const WorkBudget initial_work = thread_charged_work;
     const Result<QueryOutcome> outcome = cluster_->run_query(text, parameters, epoch);
     if (!outcome) {
@@ -263,6 +266,24 @@ std::string draw_expression(ShopGraph& graph, bool is_bool, int depth) {
         is_operand ? draw_expression(graph, form[index] == 'B', depth - 1) : form.substr(index, 1);
   }
   return text;
+}
+
+TEST(PartialAggregatesTest, BlocksKeepTheErrorsAndThePrecisionOfRows) {
+  ShopGraph graph({.edge_count = 500});
+  for (const auto& [condition, is_error] : {
+           std::pair("9007199254740992 + p.amount % 2 > 9007199254740992.0", false),
+           std::pair("p.amount % 4 > 0 AND 8 / (p.amount % 4) > 2", false),
+           std::pair("8 / (p.amount % 4) > 2 OR p.amount > 0", true),
+           std::pair("8 / (p.amount % 4) > 2", true),
+           std::pair("9223372036854775000 + p.amount > 0", true),
+       }) {
+    const std::string text =
+        fmt::format("{}RETURN sum(CASE WHEN {} THEN 1.0 ELSE 2.0 END)", kHub, condition);
+    const Epoch epoch = graph.get_cluster().get_epoch();
+    const Answer answer = graph.run_query(text, "{}", epoch, false);
+    EXPECT_EQ(answer.rows, graph.run_query(text, "{}", epoch, true).rows) << text;
+    EXPECT_EQ(answer.edge_count == 0, is_error) << text;
+  }
 }
 
 // Each text is new, so no list has stored aggregates for it.
@@ -425,23 +446,28 @@ TEST_P(PartialAggregateCostTest, WarmQueryReadsOnlyChangesAndWindowEnds) {
 
 TEST_P(PartialAggregateCostTest, AbandonedQueriesWarmTheListInShortSteps) {
   struct Timeout {};
-  int slice_count = 0;
-  WorkBudget previous_work = thread_charged_work;
-  graph_.get_cluster().slice_callback = [&] {
-    EXPECT_LT(thread_charged_work - std::exchange(previous_work, thread_charged_work), 20'000);
-    if (++slice_count % 20 == 0) throw Timeout();
-  };
-  int timeout_count = 0;
-  for (; timeout_count < 20; ++timeout_count) {
-    try {
-      run_query("RETURN stDev(atan2(p.amount, p.fee))");
-      break;
-    } catch (const Timeout&) {
-      continue;
+  // The first is evaluated column by column, and the second row by row.
+  for (const auto& [clauses, slices_per_query] :
+       {std::pair("RETURN stDev(p.amount / 3.0)", 3),
+        std::pair("RETURN stDev(atan2(p.amount, p.fee))", 20)}) {
+    int slice_count = 0;
+    WorkBudget previous_work = thread_charged_work;
+    graph_.get_cluster().slice_callback = [&, limit = slices_per_query] {
+      EXPECT_LT(thread_charged_work - std::exchange(previous_work, thread_charged_work), 20'000);
+      if (++slice_count % limit == 0) throw Timeout();
+    };
+    int timeout_count = 0;
+    for (; timeout_count < 20; ++timeout_count) {
+      try {
+        run_query(clauses);
+        break;
+      } catch (const Timeout&) {
+        continue;
+      }
     }
+    EXPECT_GT(timeout_count, 2) << clauses;
+    EXPECT_LT(timeout_count, 20) << clauses;
   }
-  EXPECT_GT(timeout_count, 2);
-  EXPECT_LT(timeout_count, 20);
 }
 
 TEST_P(PartialAggregateCostTest, OnlyRepeatedParametersTakeMemoryUntilTheHorizonPasses) {

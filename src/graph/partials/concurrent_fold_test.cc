@@ -4,6 +4,7 @@
 #include <thread>
 
 #include "base/shared_latch.h"
+#include "graph/adjacency/edge_rows.h"
 #include "graph/partials/edge_folder.h"
 #include "graph/test_partition.h"
 
@@ -21,7 +22,8 @@ struct AmountSum final : EdgeAggregate {
 
 class AmountFolder final : public EdgeFolder {
  public:
-  explicit AmountFolder(std::string key) : key_(std::move(key)) {}
+  AmountFolder(std::string key, bool adds_blocks)
+      : key_(std::move(key)), adds_blocks_(adds_blocks) {}
 
   const FoldRequest* prepare_request() override { return &request_; }
   std::unique_ptr<EdgeAggregate> create_aggregate() override {
@@ -31,10 +33,15 @@ class AmountFolder final : public EdgeFolder {
     key += key_;
     return true;
   }
-  // Only stored aggregates are reported, so that the test can require them.
-  bool try_add_rows(const graph_internal::EdgeRows& /*rows*/, EdgeAggregate& /*aggregate*/,
+  bool try_add_rows(const graph_internal::EdgeRows& rows, EdgeAggregate& aggregate,
                     WorkBudget& /*budget*/) override {
-    return false;
+    if (!adds_blocks_) return false;
+    ++block_count;
+    for (std::size_t index = 0; index < rows.get_row_count(); ++index) {
+      evaluate_edge(EdgeView(rows.get_row(index)));
+      add_edge(aggregate);
+    }
+    return true;
   }
   Verdict evaluate_edge(const EdgeView& edge) override {
     amount_ = edge.get_property(kAmount).bits;
@@ -53,14 +60,17 @@ class AmountFolder final : public EdgeFolder {
   }
 
   AmountSum reported;
+  int block_count = 0;
 
  private:
   const std::string key_;
+  const bool adds_blocks_;
   const FoldRequest request_;
   std::int64_t amount_ = 0;
 };
 
-class ConcurrentFoldTest : public PartitionTest {
+// The parameter is true if the folder adds whole blocks.
+class ConcurrentFoldTest : public PartitionTest, public testing::WithParamInterface<bool> {
  protected:
   // Releases the latch between short steps.
   std::int64_t sum_visited_amounts(Epoch epoch, const EdgeScan& scan) {
@@ -78,7 +88,9 @@ class ConcurrentFoldTest : public PartitionTest {
   }
 };
 
-TEST_F(ConcurrentFoldTest, ReadersAtDifferentEpochsAgreeWithScans) {
+INSTANTIATE_TEST_SUITE_P(Blocks, ConcurrentFoldTest, testing::Bool());
+
+TEST_P(ConcurrentFoldTest, ReadersAtDifferentEpochsAgreeWithScans) {
   constexpr int kReaderCount = 3;
   constexpr int kReadCount = 150;
   constexpr int kInitialEdgeCount = 4000;
@@ -93,6 +105,7 @@ TEST_F(ConcurrentFoldTest, ReadersAtDifferentEpochsAgreeWithScans) {
   std::array<std::atomic<std::uint64_t>, kReaderCount> pinned_epochs{1, 1, 1};
   std::atomic<int> started_read_count = 0;
   std::atomic<int> folded_read_count = 0;
+  std::atomic<int> block_count = 0;
   const auto run_reader = [&](int index) {
     std::mt19937 random(index);
     for (int count = 0; count < kReadCount; ++count) {
@@ -107,7 +120,7 @@ TEST_F(ConcurrentFoldTest, ReadersAtDifferentEpochsAgreeWithScans) {
       started_read_count.notify_one();
       const Epoch epoch(pinned_epochs[index]);
       const PropertyFilter window{kAt, {Scalar::make_timestamp(static_cast<int>(random() % 2000))}};
-      AmountFolder folder(std::to_string(count % 2));
+      AmountFolder folder(std::to_string(count % 2), GetParam());
       EdgeScan scan = make_incoming_scan(kHub);
       scan.filters = {&window, 1};
       const std::int64_t expected = sum_visited_amounts(epoch, scan);
@@ -115,6 +128,7 @@ TEST_F(ConcurrentFoldTest, ReadersAtDifferentEpochsAgreeWithScans) {
       const std::int64_t visited_sum = sum_visited_amounts(epoch, scan);
       EXPECT_EQ(visited_sum + folder.reported.sum, expected) << "at epoch " << epoch.value;
       if (folder.reported.sum > visited_sum) ++folded_read_count;
+      block_count += folder.block_count;
     }
   };
   std::vector<std::jthread> readers(kReaderCount);
@@ -140,6 +154,7 @@ TEST_F(ConcurrentFoldTest, ReadersAtDifferentEpochsAgreeWithScans) {
   }
   readers.clear();
   EXPECT_GT(folded_read_count, kReaderCount * kReadCount / 2);
+  EXPECT_EQ(block_count > 0, GetParam());
 }
 
 }  // namespace

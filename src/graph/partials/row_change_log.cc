@@ -8,6 +8,8 @@ namespace epochgraph::graph_internal {
 namespace {
 
 constexpr WorkBudget kFreeCost = 3;
+constexpr std::ptrdiff_t kPrefetchDistance = 4;
+constexpr std::size_t kMaxPrefetchBytes = 128;
 
 std::size_t measure_change(const RowChange& change) {
   return sizeof(change) + change.encoded_row.size();
@@ -53,6 +55,11 @@ bool RowChangeLog::visit_changes(const ChangeId& begin, UndoPosition end,
     const bool is_write = death == deaths_.end() || (write != writes_.end() && *write < *death);
     const RowChange& change = is_write ? *write++ : *death++;
     if (change.id.position >= end) break;
+    // The writer's thread has allocated the rows, so none is in this CPU's cache.
+    if (writes_.end() - write > kPrefetchDistance) {
+      const std::string& row = write[kPrefetchDistance].encoded_row;
+      prefetch_bytes(row.data(), std::min(row.size(), kMaxPrefetchBytes));
+    }
     if (!visitor(change)) return false;
   }
   return true;

@@ -18,6 +18,7 @@ constexpr std::size_t kMaxBytesPerBlock = 512;
 constexpr WorkBudget kMaxBuildWork = 100'000;
 constexpr WorkBudget kEvaluationCost = 8;
 constexpr WorkBudget kPathCost = 20;
+constexpr std::size_t kPrefetchedAggregateBytes = 96;
 
 class TileBlockVisitor final : public BlockVisitor {
  public:
@@ -95,6 +96,8 @@ void TileUpdater::apply_change(const RowChange& change, WorkBudget& budget) {
   const TileTree::Path path = tile_set_.tree.find_path(change.id.key);
   TileNode& tile = path.get_leaf();
   if (tile.is_gap()) return;
+  // The evaluation of the row hides this cache miss.
+  if (tile.aggregate) prefetch_bytes(tile.aggregate.get(), kPrefetchedAggregateBytes);
   tile.drift += change.is_removal && !tile.is_unsupported ? -1 : 1;
   const bool is_underfull = 4 * tile.drift < -3 * tile.row_count;
   const bool is_overfull = 2 * tile.drift > tile.row_count;

@@ -1,4 +1,4 @@
-"""Histories with one adjacency list that is long enough for totals, a neighbor index or a window
+"""Histories with one adjacency list that is long enough for tiles, a neighbor index or a window
 index, and queries over time windows of that list."""
 
 import random
