@@ -21,6 +21,7 @@ figures are those of the commits that they describe; [docs/](../docs) has the cu
 | [Query CPU cost](design/query-cpu-cost.md) | Cold state, huge pages, and what did not show on a cluster |
 | [Query batching](design/query-batching.md) | Overlapping the cache misses of several sub-requests, and merging replies late |
 | [Column batches](design/column-batches.md) | Running the operators on many rows at once, and where the rest of a query's instructions go |
+| [One plan per checkout](design/one-plan-per-checkout.md) | Parallel `CALL`s, direct reads, a request's slots, and the sharing that would gain little |
 | [Query slices](design/query-slices.md) | Growing, sorting and freeing in short steps |
 | [Query breadth](design/query-breadth.md) | Counts, top-k and rewrites for other shapes of query |
 | [Partial aggregates](design/partial-aggregates.md) | Stored aggregates of long lists, for any filter and expression |

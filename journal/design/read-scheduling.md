@@ -7,7 +7,7 @@ One thread applies epochs and runs all reads. An analyst's scan or a backup must
 ## Three levels
 
 A read runs its first slice, 4,000 rows or edges, inside the message handler, with no pin and no copy.
-If it needs more, it pins its epoch and gets one slice per loop iteration. After 32 slices, or from the
+If it needs more, it pins its epoch and gets one slice per loop iteration, and [more beside new reads](one-plan-per-checkout.md). After 32 slices, or from the
 start if the gateway knows that the query is expensive, it shares one background slice per iteration
 with compaction and checkpoints. Apply uses the middle level, so that it never waits behind a scan.
 

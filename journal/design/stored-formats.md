@@ -131,4 +131,4 @@ None is written below that version. A field that a message gains is a `TrailingF
 | Partial result of `stDev` | A boolean among the values announces their count, sum and sum of squares |
 | `identity` | A last line with the log's id |
 | Metadata | `stream-hash-bytes`, `load/activity`, `clock/last_offset`, an offset in `clock/unconfirmed`, `source/recovery/` and `source/unlisted-skips/` |
-| Messages | Types 63 and 69 (capacity), 66 to 68 (hub merges), 86 to 90 (relayed requests) and 112 to 117 (bulk loads); flag 4 of a sub-request (time offset); bit `0x40` of a scan cursor; a `Schema` with the prefix 4; the site of `AddServer`; the sections and offers of a transfer; server 0 as the source of a copy |
+| Messages | Types 63 and 69 (capacity), 66 to 68 (hub merges), 86 to 90 (relayed requests) and 112 to 117 (bulk loads); flag 4 of a sub-request (time offset); the usage in `ReadReply` and `ReadDeferred`; bit `0x40` of a scan cursor; a `Schema` with the prefix 4; the site of `AddServer`; the sections and offers of a transfer; server 0 as the source of a copy |
