@@ -38,7 +38,7 @@ A restore is marked as backfill only so that it does not count as live traffic; 
 | **The pause has no part beside a steady stream, and lasts while the samples fall** | 24.3 | 87% | |
 
 The simulation, with a fifth of its small requests as backfill, found that a *live* batch could be divided: a stream is queued with the priority of its next batch, and
-another batch can become the next one meanwhile. Two of 1,000 seeds showed it.
+another batch can become the next one meanwhile. Three of 1,000 seeds showed it.
 
 ## Results
 
