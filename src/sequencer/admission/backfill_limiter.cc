@@ -44,20 +44,21 @@ std::uint64_t BackfillLimiter::get_guaranteed_bytes() const {
   return byte_count >= kBackfillPartBytes ? byte_count : 0;
 }
 
-std::uint64_t BackfillLimiter::compute_spare_bytes(const EpochPacer& pacer,
+std::uint64_t BackfillLimiter::compute_spare_bytes(Duration epoch_interval,
                                                    MonotonicTime now) const {
   if (!has_live_traffic(now)) return kUnlimitedBytes;
   // The epochs in flight at the target latency, and the open one. A stall thus stops the backfill.
-  const double epoch_count = 1 + std::chrono::duration<double>(compute_target_latency(pacer)) /
-                                     std::max<Duration>(pacer.get_interval(), 1ms);
+  const double epoch_count =
+      1 + std::chrono::duration<double>(compute_target_latency(epoch_interval)) /
+              std::max<Duration>(epoch_interval, 1ms);
   const double byte_count =
       std::min(budget_bytes_ - static_cast<double>(open_bytes_),
                budget_bytes_ * epoch_count - static_cast<double>(unclosed_bytes_));
   if (byte_count >= kBackfillPartBytes && !needs_baseline())
     return static_cast<std::uint64_t>(byte_count);
   // A steady live stream gives the baseline without a part.
-  const bool is_pausing = needs_baseline() && now - live_producers_.front().arrival_time <
-                                                  2 * pacer.get_unhalved_interval();
+  const bool is_pausing =
+      needs_baseline() && now - live_producers_.front().arrival_time < 2 * epoch_interval;
   return unclosed_bytes_ == 0 && !is_pausing ? kBackfillPartBytes : 0;
 }
 
@@ -86,7 +87,7 @@ void BackfillLimiter::record_seal(Epoch epoch, bool is_backfill_waiting, Monoton
   unclosed_epochs_.back().backfill_bytes += std::exchange(open_bytes_, 0);
 }
 
-void BackfillLimiter::record_close(Epoch closed_epoch, const EpochPacer& pacer, MonotonicTime now) {
+void BackfillLimiter::record_close(Epoch closed_epoch, Duration epoch_interval, MonotonicTime now) {
   if (unclosed_epochs_.empty() || unclosed_epochs_.front().epoch > closed_epoch) return;
   // Epochs that close together give one sample, so that one slow sync has little effect.
   const UnclosedEpoch oldest = unclosed_epochs_.front();
@@ -96,7 +97,7 @@ void BackfillLimiter::record_close(Epoch closed_epoch, const EpochPacer& pacer, 
   }
   const Duration latency = std::min(now - oldest.seal_time, kMaxLatencySample);
   if (oldest.is_limited) {
-    const Duration target = compute_target_latency(pacer);
+    const Duration target = compute_target_latency(epoch_interval);
     const bool is_late = latency > target;
     // The samples lag by a few epochs, so the fast growth must end before the target.
     is_starting_ = is_starting_ && latency < (baseline_.value_or(target) + target) / 2;
@@ -126,13 +127,10 @@ void BackfillLimiter::update_baseline(Duration latency) {
 }
 
 // An epoch that takes a whole interval longer would leave the storage servers no idle time.
-Duration BackfillLimiter::compute_target_latency(const EpochPacer& pacer) const {
+Duration BackfillLimiter::compute_target_latency(Duration epoch_interval) const {
   const Duration baseline = baseline_.value_or(Duration());
-  const Duration interval = pacer.get_unhalved_interval();
-  // A live event waits that much less for the seal.
-  const Duration saved_time = interval - pacer.get_interval();
   return baseline + std::min(baseline_deviation_, baseline / 2) +
-         std::max(interval * 3 / 4, baseline / 3) + saved_time;
+         std::max(epoch_interval * 3 / 4, baseline / 3);
 }
 
 }  // namespace epochgraph

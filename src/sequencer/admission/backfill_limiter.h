@@ -15,7 +15,6 @@
 #include <vector>
 
 #include "rpc/gateway_messages.h"
-#include "sequencer/log/epoch_pacer.h"
 
 namespace epochgraph {
 
@@ -30,12 +29,12 @@ class BackfillLimiter {
 
   // Both return 0, or at least kBackfillPartBytes. The former precede waiting live batches.
   std::uint64_t get_guaranteed_bytes() const;
-  std::uint64_t compute_spare_bytes(const EpochPacer& pacer, MonotonicTime now) const;
+  std::uint64_t compute_spare_bytes(Duration epoch_interval, MonotonicTime now) const;
 
   void record_admission(IngestPriority priority, std::uint64_t byte_count);
   // Call for each epoch with content. `is_backfill_waiting` if the budget has held some back.
   void record_seal(Epoch epoch, bool is_backfill_waiting, MonotonicTime now);
-  void record_close(Epoch closed_epoch, const EpochPacer& pacer, MonotonicTime now);
+  void record_close(Epoch closed_epoch, Duration epoch_interval, MonotonicTime now);
 
  private:
   // After this many epochs without a sample of the baseline, the backfill pauses for one.
@@ -55,7 +54,7 @@ class BackfillLimiter {
     bool is_limited = false;   // Backfill was waiting, and all that was unclosed had a budget.
   };
 
-  Duration compute_target_latency(const EpochPacer& pacer) const;
+  Duration compute_target_latency(Duration epoch_interval) const;
   bool needs_baseline() const;
   void update_baseline(Duration latency);
 

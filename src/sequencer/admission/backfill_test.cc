@@ -105,7 +105,7 @@ class BackfillTest : public testing::Test {
   }
 
   TestCluster cluster{{.storage_count = 1, .partition_count = 1, .replica_count = 1},
-                      {.epoch_interval_per_replica_us = 9000}};
+                      {.min_epoch_interval_ms = 9}};
   FakeGateway& gateway = cluster.get_gateway();
   std::int64_t sent_live_count = 0;
   std::int64_t sent_backfill_count = 0;

@@ -201,7 +201,7 @@ std::optional<MonotonicTime> Leader::run_pending_work() {
 
 void Leader::record_closed_epochs(MonotonicTime now) {
   pacer_.record_close(progress.get_closed_epoch(), now);
-  backfill_limiter_.record_close(progress.get_closed_epoch(), pacer_, now);
+  backfill_limiter_.record_close(progress.get_closed_epoch(), pacer_.get_interval(), now);
   recorded_closed_index_ = std::max(recorded_closed_index_, history.get_first_index());
   for (; recorded_closed_index_ < history.get_last_index(); ++recorded_closed_index_) {
     const EpochRecord& record = history.get_record(recorded_closed_index_ + 1);

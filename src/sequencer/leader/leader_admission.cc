@@ -42,7 +42,6 @@ bool Leader::may_admit_batch(MonotonicTime now) {
 
 void Leader::admit_batches(MonotonicTime now) {
   batches_.check_batches();
-  pacer_.set_halved(has_waiting_backfill() && backfill_limiter_.has_live_traffic(now));
   if (tail_.is_loading()) return;
   admit_backfill(backfill_limiter_.get_guaranteed_bytes(), now);
   while (requests_.has_held_batch() || batches_.has_admissible_batch()) {
@@ -56,7 +55,7 @@ void Leader::admit_batches(MonotonicTime now) {
       add_backfill_part(BackfillLimiter::kUnlimitedBytes, now);
     add_request(*std::move(batch), now, has_request_outcomes);
   }
-  admit_backfill(backfill_limiter_.compute_spare_bytes(pacer_, now), now);
+  admit_backfill(backfill_limiter_.compute_spare_bytes(pacer_.get_interval(), now), now);
 }
 
 void Leader::expire_requests(MonotonicTime now) {

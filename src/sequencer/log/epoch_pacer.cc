@@ -61,10 +61,10 @@ void EpochPacer::record_close(Epoch closed_epoch, MonotonicTime now) {
   has_unrecorded_close_ = true;
 }
 
-Duration EpochPacer::compute_interval(bool is_halved) const {
+Duration EpochPacer::get_interval() const {
   const Duration min_interval = std::chrono::milliseconds(settings_.min_epoch_interval_ms);
-  return std::min(kMaxInterval, std::max({min_interval, fan_out_interval_ / (is_halved ? 2 : 1),
-                                          close_latency_ / kEpochsInFlight}));
+  return std::min(kMaxInterval,
+                  std::max({min_interval, fan_out_interval_, close_latency_ / kEpochsInFlight}));
 }
 
 bool EpochPacer::is_close_record_due(bool has_content, MonotonicTime now) const {

@@ -28,11 +28,7 @@ class EpochPacer {
   void mark_close_recorded() { has_unrecorded_close_ = false; }
 
   // Between two epochs with content.
-  Duration get_interval() const { return compute_interval(is_halved_); }
-  // While set, the size of the cluster counts half. Backfill then passes in smaller steps, so more
-  // of it fits within the same delay of live events.
-  void set_halved(bool is_halved) { is_halved_ = is_halved; }
-  Duration get_unhalved_interval() const { return compute_interval(false); }
+  Duration get_interval() const;
   // An empty epoch does not delay the next one with content. It is due at once while a close is
   // unrecorded, because acknowledgements wait for an entry that records the close.
   MonotonicTime get_seal_time(bool has_content, MonotonicTime now) const;
@@ -43,8 +39,6 @@ class EpochPacer {
   Epoch get_content_epoch() const { return content_epoch_; }
 
  private:
-  Duration compute_interval(bool is_halved) const;
-
   const SequencerSettings& settings_;
   Duration fan_out_interval_{};
   std::optional<MonotonicTime> last_seal_time_;
@@ -53,7 +47,6 @@ class EpochPacer {
   Epoch content_epoch_;
   Duration close_latency_{};
   bool has_unrecorded_close_ = false;
-  bool is_halved_ = false;
 };
 
 }  // namespace epochgraph
