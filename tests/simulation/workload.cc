@@ -161,9 +161,13 @@ void Workload::send_events(std::size_t stream, std::uint64_t first_seq, std::uin
                         history_.record_request(stream, first_seq, last_seq),
                         random.draw_bool(0.3) ? IngestWait::kAccepted : IngestWait::kAcknowledged,
                         random.draw_duration(20ms, 1500ms)};
-  // A larger backfill may be divided, and the history expects atomic requests.
-  if (request.body.size() < kBackfillPartBytes && last_seq % 5 == 0)
+  const bool is_divisible = request.body.size() >= kBackfillPartBytes;
+  if (last_seq % (is_divisible ? 2 : 5) == 0) {
     request.priority = IngestPriority::kBackfill;
+    // An epoch may then end after any of its events.
+    for (std::uint64_t seq = first_seq; is_divisible && seq < last_seq; ++seq)
+      history_.record_request(stream, seq, seq);
+  }
   auto handle_reply = [=, this, wait = request.wait,
                        mark_replied = make_deadline_check(gateway_id, request.timeout)](
                           Result<StreamProgress> reply) {
