@@ -69,4 +69,5 @@ Single runs on 10 CPUs of a busy machine with one disk, so only the medians and 
 
 **The cores did not fall as expected.** The close record's syncs and wake-ups take most of what the other messages saved. In a profile, the sequencers' loops have no
 function above a few percent outside the kernel's send and wake-up paths. A follower still wakes six times per epoch: for the entry, the notice, the record, two completed
-writes and a report. Fewer would need fewer feeding members, or writes on the loop, which a stalled disk would then block. No gain was measured alone, except in messages.
+writes and a report. Fewer would need fewer feeding members, or writes on the loop, which a stalled disk would then block.
+Alone, the close record lowers the slowest acknowledgement of `EpochCostTest` from 18.2 to 12.1 ms. The other changes were measured only in messages.

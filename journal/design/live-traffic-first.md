@@ -44,5 +44,20 @@ another batch can become the next one meanwhile. Three of 1,000 seeds showed it.
 
 On one node of a busy machine, a lone event's median acknowledgement was 2.6 ms alone, and 8.6 ms beside an import.
 
+Without the limiter and without close records, `BackfillTest` has a p99 of 974 ms.
+
+`scripts/bench --scale 0.005 --seconds 6 --query-rate 500 --event-rate 30000 --backfill 7000000 --no-check`, with twelve processes on 10 CPUs of a busy machine, in single runs:
+
+| | Acknowledgement p50; p99, ms | Imported rows/s | Cores |
+| --- | --- | --- | --- |
+| No import | 10.5; 15.7 | | 2.4 |
+| Backfill | 19.5; 29.7 | 253,000 | 5.6 |
+| `--priority live`, as before | 3,604; 3,965 | 753,000 | 9.1 |
+| Backfill with half the interval (`fd401dca`), in a noisier run | 23.0; 43.5, against 11.0; 18.7 | 309,000, against 576,000 | 7.2 |
+
+The p99 is 1.9 times that without the import, but **the backfill gets 34% of the unlimited rate, not 70%.** That reference is too high, since it took a third of the live stream's
+rate too. The likely main cause is that a row adds latency at every stage, about 4 µs in all, while only the slowest stage limits the rate. The simulated server has one stage.
+Half the interval should pass the rows in smaller steps. It gave 22% more rows for 1.6 cores and missed the limit on latency, so it was reverted.
+
 A lone event is the worst case for the ratio: on an idle log it is sealed at once, and beside backfill it waits for the interval. Separate pacing for live batches would
 save half an interval there, for up to twice the epochs, and was not built.
