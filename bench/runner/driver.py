@@ -21,6 +21,9 @@ QUERY_WORK_METRICS = {
     "edges_per_query": "epochgraph_query_edges_total",
     "sub_requests_per_query": "epochgraph_query_sub_requests_total",
     "rounds_per_query": "epochgraph_query_rounds_total",
+    "sends_per_query": "epochgraph_event_loop_sends_total",
+    "witness_requests_per_query": "epochgraph_query_witness_requests_total",
+    "latch_sleeps_per_query": "epochgraph_event_loop_latch_sleeps_total",
 }
 
 

@@ -94,7 +94,7 @@ def format_details(report):
         f"{report['series'][-1]['backlog_events']:,} after the last; "
         f"the producer was {format_percent(report['producer_busy_ratio'])} busy",
         "Work per query": f"{get('edges_per_query')} edges, {get('sub_requests_per_query')} "
-        f"sub-requests, {get('rounds_per_query')} rounds",
+        f"sub-requests, {get('rounds_per_query')} rounds, {get('sends_per_query')} sends",
         "Apply load": f"busiest partition over the median: {get('apply_load_ratio')}",
         "Cores used": f"{format_pairs(report['cpu_cores'])}; servers {get('server_cpu_cores')}; "
         f"whole machine {get('machine_cpu_cores')}, of which stolen {get('stolen_cpu_cores')}",
