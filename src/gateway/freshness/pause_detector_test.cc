@@ -79,10 +79,10 @@ class WitnessRoundTest : public testing::Test {
   Random random{1};
 };
 
-TEST_F(WitnessRoundTest, ConcurrentQueriesShareRounds) {
-  set_latency(100us);
+TEST_F(WitnessRoundTest, QueriesThatArriveDuringARoundShareTheNext) {
+  set_latency(600us);
   const std::uint64_t initial_count = gateway.get_freshness().get_witness_request_count();
-  EXPECT_LT(run_queries(1us, 250us), RoundPacer::kMaxDelay + 300us);
+  EXPECT_LT(run_queries(1us, 250us), 1200us + RoundPacer::kMaxDelay + 100us);
   const std::uint64_t message_count =
       2 * (gateway.get_freshness().get_witness_request_count() - initial_count);
   EXPECT_LT(message_count, kQueryCount / 2);
@@ -90,6 +90,7 @@ TEST_F(WitnessRoundTest, ConcurrentQueriesShareRounds) {
 
 TEST_F(WitnessRoundTest, SingleQueryWaitsOnlyForOneRoundTrip) {
   set_latency(100us);
+  run_queries(1us, 250us);
   EXPECT_LT(run_queries(300us, 400us), 300us);
 }
 

@@ -13,8 +13,8 @@ constexpr WorkBudget kThreadBudget = 100'000;
 // would preempt another thread while that holds a latch.
 constexpr std::size_t kMaxLoopBytes = 12 << 10;
 constexpr std::size_t kMaxLoopBytesBesideWorkers = 1 << 10;
-// 2 to 3 ms of work. More threads would take the workers' CPUs.
-constexpr std::size_t kBytesPerThread = 128 << 10;
+// About 3 ms of work. More threads would take the workers' CPUs.
+constexpr std::size_t kBytesPerThread = 64 << 10;
 constexpr std::size_t kMaxThreadCount = 16;
 constexpr std::size_t kMaxSubmittedEpochCount = 32;
 constexpr Duration kLatchRetryDelay = 50us;
