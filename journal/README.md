@@ -135,6 +135,8 @@ figures are those of the commits that they describe; [docs/](../docs) has the cu
 - [Where the production profile spends CPU and memory](design/production-profile-costs.md)
 - [A checkout in one request: request ids, query sets and statistics](design/checkout-requests.md)
 - [Server cores at peak load](design/cores-at-peak.md)
+- [A pipeline for apply, and reads that do not sleep](design/apply-pipeline.md)
+- [Rounds of the age witness](design/witness-rounds.md)
 - [Quantified path patterns](design/quantified-paths.md)
 - [A recovery refuses whatever its files do not prove](design/recovery-rule.md)
 - [A repeated event is skipped only if it was compared](design/replay-rule.md)
@@ -560,6 +562,7 @@ One entry for each bug of 0.2.0, and for each that a fix caused: who found it, i
 - [PROMISE-122: a failed conversion in an unselected member invalidates the message](bugs/PROMISE-122-conversion-in-an-unselected-member.md)
 - [PROMISE-123: an obsolete version of a numbered file blocks later corrections](bugs/PROMISE-123-obsolete-version-blocks-a-correction.md)
 - [PROMISE-130: a source that had caught up stayed stale after a truncation](bugs/PROMISE-130-stale-after-a-truncation.md)
+- [PROMISE-131: the WAL took the disk space of the next checkpoint](bugs/PROMISE-131-wal-takes-checkpoint-space.md)
 - [TEST-1: `test_unread_responses_are_bounded` failed once in CI](bugs/TEST-1-unread-responses.md)
 - [TEST-2: The comparison with Neo4j accepted wrong results](bugs/TEST-2-neo4j-comparison-accepted-wrong-results.md)
 - [TEST-3: CI's recorded history checks no deadline or freshness](bugs/TEST-3-history-coverage.md)

@@ -41,6 +41,8 @@ No reference count is shared between readers, and a dropped replica lives until 
 
 ## Parallel apply
 
+[A pipeline](apply-pipeline.md) has since replaced this.
+
 The main loop forks a round of about a millisecond over the partitions, takes part in it, and joins it.
 Checkpoints, digests and reports therefore read partitions without latches, as before. The loop never
 waits for a helper to start, so the simulator runs the same code on one thread. Maintenance gets as many
