@@ -49,7 +49,7 @@ The build has the cheaper writes, epochs and executor of the same period, and th
 - **One worker is 90% busy,** and a second one adds 2.8 cores, because both batch less. The balancer keeps its threshold of 80%, since the p99 matters most and one worker has no slack.
   Seven cores need a query that costs 80 µs instead of 130.
 - **Staleness follows the disk.** All five samples above 60 ms, of both profiles, had WAL syncs of 31 to 42 ms. No step took over 20 ms, and no epoch's apply over 27 ms.
-  The former 64 to 541 ms did not recur, so their cause is not proven. The disk is shared by eleven logs.
+  The former 64 to 541 ms did not recur, so their cause is not proven. The samples cover only the first minute after the load, without checkpoints on the production profile.
 - **Bolt** takes 1.15 to 1.2 times the cores of HTTP, now that its connections move. The difference and the latency come from the probe of the leader that precedes each transaction:
   the leader's loop was 93% busy. Probes 1.5 ms apart gave 12.6 and 14.9 cores, and a higher latency.
 - An epoch took 5.5 ms to apply with a thread per 128 KB. The value is now 64 KB, which follows the trend and was not measured.
