@@ -162,6 +162,7 @@ figures are those of the commits that they describe; [docs/](../docs) has the cu
 - [When a query stops waiting for a partition](design/stopped-partitions.md)
 - [Independent check of cluster version 4](design/independent-check-of-version-4.md)
 - [Independent check of hub aggregates and resource budgets](design/independent-check-of-aggregates-and-budgets.md)
+- [Independent check of checkout requests, close records and column batches](design/independent-check-of-checkouts.md)
 - [Scale 5, Kafka, import and suppression at cluster version 4](design/runs-cluster-version-4.md)
 - [Four failures in the first full run of cluster version 4](design/ci-failures-of-version-4.md)
 
