@@ -9,6 +9,6 @@ running read, but not of one in its backlog, and nothing removed the copies when
 So any overload that lasted 500 ms multiplied itself, for queries with longer timeouts. TEST-1's longer timeouts had made that worse.
 
 **Fix.** The backlog holds a read once. A read that has waited 500 ms is cancelled on the other replicas when it ends, also in their backlogs. The delay before a repetition is half of the time waited so far.
-The cluster test is unchanged.
+The cluster test is unchanged. On two CPUs it now passes three times out of three, and that query takes 5 to 7 s.
 
 **Tests.** `RepeatedReadRunsOnceAndCancelledReadNever` and `LateReadIsRepeatedRarelyAndCancelledOnTheOtherReplicas`.

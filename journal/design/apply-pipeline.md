@@ -58,3 +58,8 @@ The build has the cheaper writes, epochs and executor of the same period, and th
 
 - The latches were thought to be the whole tail of one worker. On the production profile it is saturation.
 - With the writer admitting readers, suspensions should have been rare. They are 3,000 a second, and 9,000 on the production profile. Maintenance admits no readers within a step.
+
+## Seen and left
+
+With apply forced onto threads in tiny steps, 2 of 500 simulation seeds failed: right after a halted source's `DELETE` was acknowledged, another gateway still refused a bounded query
+because of that source. The refusal is retryable and lasts until that gateway has the epoch. An unknown source first waits for the leader; a halted one does not.

@@ -14,6 +14,8 @@ namespace {
 
 // Each change sends the whole catalog to every server.
 constexpr Duration kPlanningInterval = 200ms;
+// A member that the status shows as serving protects nothing until it is a voter.
+constexpr Duration kVoterPlanningInterval = 5ms;
 // The hashes of streams take at most this fraction of any sequencer's memory limit.
 constexpr std::uint64_t kWindowMemoryDivisor = 16;
 
@@ -60,17 +62,18 @@ void CatalogPlanner::plan_window_budget() {
 
 void CatalogPlanner::plan_periodic_changes(MonotonicTime now) {
   // The statistics and the progress table describe the committed catalog.
-  if (now < next_planning_time_ || tail_.open.catalog ||
-      tail_.catalog->version != history.get_catalog().version) {
-    return;
+  if (tail_.open.catalog || tail_.catalog->version != history.get_catalog().version) return;
+  if (now >= next_voter_planning_time_ && raft.can_change_voters()) {
+    next_voter_planning_time_ = now + kVoterPlanningInterval;
+    tail_.open.voters =
+        plan_voter_change(tail_.catalog->topology, raft.get_log().get_voters(),
+                          [&](ServerId member) { return is_member_caught_up(member); });
   }
+  if (now < next_planning_time_) return;
   next_planning_time_ = now + kPlanningInterval;
   outage_monitor_.update_outages(*tail_.catalog, progress, now);
   plan_window_budget();
   if (raft.can_change_voters()) {
-    tail_.open.voters =
-        plan_voter_change(tail_.catalog->topology, raft.get_log().get_voters(),
-                          [&](ServerId member) { return is_member_caught_up(member); });
     tail_.add_metadata(
         plan_drained_votes(*tail_.catalog, raft.get_log().get_voters(), tail_.metadata));
   }

@@ -57,6 +57,7 @@ class CatalogPlanner : private LeaderDependencies {
   OutageMonitor outage_monitor_{std::chrono::milliseconds(settings.rebuild_delay_ms)};
   std::optional<MonotonicTime> rebalance_start_time_;
   MonotonicTime next_planning_time_ = context.loop.get_time();
+  MonotonicTime next_voter_planning_time_;
 };
 
 }  // namespace epochgraph
