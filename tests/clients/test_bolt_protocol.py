@@ -221,4 +221,5 @@ def test_connections_move_to_more_workers_under_load(start_cluster) -> None:
             list(results)
         return client.fetch_metric("bolt_moved_connections_total", "local")[0] >= 3
 
-    wait_until(has_load_moved_connections, "moved connections")
+    # One attempt takes a minute under ThreadSanitizer.
+    wait_until(has_load_moved_connections, "moved connections", 240)
