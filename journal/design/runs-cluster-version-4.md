@@ -129,6 +129,25 @@ The checkout profile at scale 1, in three runs of 25 s that did not alternate wi
 | 3,000 | 201, 166, 178 | 22, 13, 19% | 3.8, 3.5, 4.0 | 221,000, 250,000, 225,000 |
 | 8,000, once; 3,167 were answered | 233 | 99% | 4.5 | 199,000 |
 
+## With the apply pipeline, close records and column batches
+
+`e5662879` against `4859af20`, in three alternating runs of 15 s at scale 0.25 on an otherwise idle 32-core machine. No query failed, and no checked answer was wrong.
+The changes were not timed one by one on that machine; their own entries have single runs and counts.
+
+| | Standard, before | After | Production, before | After |
+| --- | --- | --- | --- | --- |
+| Query p99, ms | 5.2, 5.4, 5.2 | 2.7, 2.6, 2.8 | 17.9, 14.3, 20.0 | 6.1, 5.4, 6.6 |
+| Staleness p99, ms | 39, 39, 40 | 30, 34, 29 | 82, 209, 90 | 38, 33, 39 |
+| Server cores | 14.2, 14.0, 14.0 | 13.3, 13.1, 13.4 | 21.3, 21.7, 20.9 | 19.7, 19.7, 19.7 |
+| Bytes per edge at peak | 56.5 | 58.0 | 140 | 138 |
+| `send` calls; witness requests per query | | 2.9; 0.86 | | 2.6 to 2.7; 0.70 to 0.75 |
+| Latch sleeps per second | | Below 1 | | 28 to 33 |
+
+The tails halved, but the cores fell by only 5 to 8%, although apply became a third cheaper. Restoring the scrub rates of 0.2.1 cost about 0.3 cores, and [a second worker](apply-pipeline.md) costs 2.8.
+
+On the checkout profile at scale 0.5 and 3,000/s, one run of `e5662879` had a p99 of 201 ms, with 16% late and 4.0 ms of CPU each. [Performance](../../docs/performance.md#whole-checkouts) has the two runs after it.
+The first attempt gave no figures: `libprotoc-dev` was installed on the developer's machine, but missing from the list of packages.
+
 ## CPU time of a mapping
 
 Up to four threads map a source's messages. This is the CPU time of the mapping alone for the first message of each example,
