@@ -17,6 +17,10 @@ install(TARGETS epochgraph)
 install(FILES ${CMAKE_CURRENT_LIST_DIR}/epochgraph@.service DESTINATION lib/systemd/system)
 install(FILES ${librdkafka_directory}/LICENSES.txt DESTINATION ${CMAKE_INSTALL_DOCDIR}/licenses
         RENAME librdkafka)
+install(DIRECTORY ${CMAKE_CURRENT_LIST_DIR}/kubernetes DESTINATION ${CMAKE_INSTALL_DATADIR}/epochgraph
+        USE_SOURCE_PERMISSIONS)
+install(FILES ${parquet_directory}/LICENSES.txt DESTINATION ${CMAKE_INSTALL_DOCDIR}/licenses
+        RENAME parquet)
 # The layout is the repository's, so that the README's links and quick start work when installed.
 install(FILES ${PROJECT_SOURCE_DIR}/README.md ${PROJECT_SOURCE_DIR}/CHANGELOG.md TYPE DOC)
 install(DIRECTORY ${PROJECT_SOURCE_DIR}/docs ${PROJECT_SOURCE_DIR}/examples

@@ -58,7 +58,8 @@ void add_backup_command(CLI::App& app) {
   CLI::App& command =
       *app.add_subcommand("backup", "Copy one closed epoch of a running cluster to a directory");
   BackupArguments& options = bind_command(command, run_backup);
-  command.add_option("--to", options.directory, "A new or empty directory")->type_name("DIR");
+  command.add_option("--to", options.directory, "A new or empty directory or s3:// prefix")
+      ->type_name("LOCATION");
   add_thread_option(command, options.thread_count, "Partitions copied at once");
   add_retry_option(command, options.retry_seconds);
   add_client_options(command, options.client);
@@ -74,15 +75,16 @@ void add_backup_command(CLI::App& app) {
   CLI::App& prepare = *command.add_subcommand(
       "prepare", "Begin a backup by several processes, and print its epoch");
   BackupOptions& prepare_options = bind_command(prepare, run_prepare);
-  prepare.add_option("--to", prepare_options.directory, "A new or empty directory")
-      ->type_name("DIR")
+  prepare.add_option("--to", prepare_options.directory, "A new or empty directory or s3:// prefix")
+      ->type_name("LOCATION")
       ->required();
   add_retry_option(prepare, prepare_options.retry_seconds);
   add_client_options(prepare, prepare_options.client);
   CLI::App& verify = *command.add_subcommand("verify", "Check a backup; needs no cluster");
   verify
-      .add_option("directory,--from", bind_command(verify, verify_backup).directory, "The backup")
-      ->type_name("DIR")
+      .add_option("directory,--from", bind_command(verify, verify_backup).directory,
+                  "The backup: a directory or an s3:// prefix")
+      ->type_name("LOCATION")
       ->required();
 }
 

@@ -17,6 +17,7 @@ void add_config_commands(CLI::App& app);
 void add_schema_command(CLI::App& app);
 void add_ingest_command(CLI::App& app);
 void add_import_command(CLI::App& app);
+void add_export_command(CLI::App& app);
 void add_source_command(CLI::App& app);
 void add_query_commands(CLI::App& app);
 void add_scorer_commands(CLI::App& app);

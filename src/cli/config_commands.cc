@@ -25,6 +25,7 @@ struct GenerateOptions {
   std::string hosts_path;
   std::string output_directory;
   std::vector<std::string> certificate_hosts;
+  std::string listen_host;
   LayoutOptions layout;
   bool allows_plain_text = false;
 };
@@ -103,6 +104,7 @@ void generate_config(const GenerateOptions& options) {
     throw_error(ErrorCode::kInvalidRequest, "{}: {}", options.hosts_path,
                 hosts.get_error().message);
   ClusterConfig config = get_or_throw(plan_deployment(options.layout, *hosts));
+  for (NodeConfig& node : config.nodes) node.listen_host = options.listen_host;
   std::map<std::string, std::string> files = generate_credentials(options, config);
   get_or_throw(validate_new_config(config));
   files["nodes/cluster.toml"] = format_config(config);
@@ -193,6 +195,13 @@ void add_generate_command(CLI::App& config) {
   command
       .add_option("--certificate-host", options.certificate_hosts,
                   "Another name of the gateways, such as a load balancer's")
+      ->type_name("HOST");
+  command
+      .add_option("--listen-host", options.listen_host,
+                  "The address that nodes bind instead of their hosts, such as 0.0.0.0")
+      ->check([](const std::string& host) {
+        return is_valid_host(host) ? "" : "it is not a host name or an IP address";
+      })
       ->type_name("HOST");
   command.add_flag("--allow-plain-text", options.allows_plain_text,
                    "Use no TLS; only for a network that is already encrypted");

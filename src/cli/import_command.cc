@@ -1,4 +1,4 @@
-// `import`: validates CSV files, then loads them as a stream that is named after their contents:
+// `import`: validates files, then loads them as a stream that is named after their contents:
 // with a bulk load if they are large and the cluster is empty, otherwise through the log.
 #include <atomic>
 
@@ -7,6 +7,7 @@
 #include "cli/import_options.h"
 #include "model/schema_json.h"
 #include "tools/event_sender.h"
+#include "tools/export/export_manifest.h"
 #include "tools/import/bulk_import.h"
 #include "tools/import/prefix_check.h"
 #include "tools/progress_bar.h"
@@ -17,6 +18,7 @@ namespace {
 struct ImportOptions {
   ClientOptions client;
   ImportFileOptions files;
+  std::string export_directory;
   std::size_t thread_count = get_default_sender_count();
   std::uint32_t retry_seconds = 60;
   bool is_forced = false;
@@ -64,6 +66,22 @@ std::string fetch_schema_json(ApiClient& client, Duration retry_duration) {
       client.send_with_retries({"GET", "/v1/schema?include_layout=true"}, retry_duration);
   if (reply || reply.get_error().code != ErrorCode::kInvalidRequest) return get_or_throw(reply);
   return get_or_throw(client.send_with_retries({"GET", "/v1/schema"}, retry_duration));
+}
+
+struct ImportInput {
+  CsvOptions csv;
+  std::vector<ImportSource> sources;
+  std::optional<ExportManifest> manifest;
+};
+
+ImportInput resolve_input(const ImportOptions& options) {
+  if (options.export_directory.empty()) {
+    return parse_arguments([&] {
+      return ImportInput{resolve_csv_options(options.files), parse_import_sources(options.files)};
+    });
+  }
+  const ExportManifest manifest = read_export_manifest(options.export_directory);
+  return {make_export_options(), list_export_sources(options.export_directory, manifest), manifest};
 }
 
 struct ImportResult {
@@ -131,13 +149,21 @@ void import_files(const ImportOptions& options) {
     fmt::print("No bulk import is in progress; the rows of an incomplete one are discarded.\n");
     return;
   }
-  const CsvOptions csv = parse_arguments([&] { return resolve_csv_options(options.files); });
-  const std::vector<ImportSource> sources =
-      parse_arguments([&] { return parse_import_sources(options.files); });
+  const ImportInput input = resolve_input(options);
   ApiClient client(options.client);
-  const Schema schema = get_or_throw(parse_schema_json(fetch_schema_json(client, retry_duration)));
-  ImportFiles files(sources, schema, csv, options.thread_count);
+  Schema schema = get_or_throw(parse_schema_json(fetch_schema_json(client, retry_duration)));
+  const bool adopts_schema = input.manifest && schema.labels.empty();
+  if (adopts_schema) schema = get_or_throw(parse_schema_json(input.manifest->schema_json));
+  ImportFiles files(input.sources, schema, input.csv, options.thread_count);
   files.validate_rows();
+  if (input.manifest && input.manifest->count_rows() != files.get_row_count()) {
+    throw_error(ErrorCode::kDataLoss, "the files of {} have {} rows, but its manifest lists {}",
+                options.export_directory, files.get_row_count(), input.manifest->count_rows());
+  }
+  if (adopts_schema && !options.is_dry_run) {
+    get_or_throw(client.send_with_retries({"PUT", "/v1/schema", input.manifest->schema_json},
+                                          retry_duration));
+  }
   if (options.is_dry_run || (files.get_row_count() == 0 && !options.is_sharded())) {
     fmt::print("Validated {} rows; nothing was loaded.\n", files.get_row_count());
     return;
@@ -163,9 +189,17 @@ void import_files(const ImportOptions& options) {
 }  // namespace
 
 void add_import_command(CLI::App& app) {
-  CLI::App& command = *app.add_subcommand("import", "Load nodes and edges from CSV files");
+  CLI::App& command =
+      *app.add_subcommand("import", "Load nodes and edges from CSV or Parquet files");
   ImportOptions& options = bind_command(command, import_files);
   add_import_file_options(command, options.files);
+  const std::vector<CLI::Option*> file_options =
+      command.get_options([&](CLI::Option* option) { return option != command.get_help_ptr(); });
+  CLI::Option* from_option =
+      command
+          .add_option("--from", options.export_directory,
+                      "The result of `export`, instead of files and their format")
+          ->type_name("LOCATION");
   add_client_options(command, options.client);
   command.add_flag("--dry-run", options.is_dry_run, "Only validate the files");
   command.add_flag("--force", options.is_forced,
@@ -189,8 +223,15 @@ void add_import_command(CLI::App& app) {
       ->excludes("--shard-count");
   command.add_flag("--abort", options.is_abort, "Discard an incomplete bulk import")
       ->excludes("--dry-run");
+  // Option::excludes would list all of them in the help.
+  from_option->excludes("--shard-count")->each([file_options](const std::string& /*value*/) {
+    for (const CLI::Option* option : file_options) {
+      if (option->count() > 0) throw CLI::ExcludesError("--from", option->get_name());
+    }
+  });
   command.footer(
-      "Other columns are properties. FILE may be in gzip, or a directory of part files.\n"
+      "Other columns are properties. FILE is a path or an s3:// URL: Parquet, CSV that may be\n"
+      "in gzip or zstd, or a directory of such part files, partitioned or not.\n"
       "All files are validated before anything is loaded.\n"
       "An interrupted import resumes when it is run again.\n"
       "An empty cluster takes a large import as a bulk load, and serves nothing until it ends.\n"

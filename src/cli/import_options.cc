@@ -126,7 +126,7 @@ std::vector<ImportSource> parse_import_sources(const ImportFileOptions& options)
       throw_error(kInvalid, "{}, not {}", usage, quote_text(argument));
     }
     names.resize(3);
-    check_local_path(argument.substr(names_size + 1));
+    check_location(argument.substr(names_size + 1));
     sources.push_back({argument.substr(names_size + 1), names[0], names[1], names[2]});
   };
   for (const std::string& argument : options.node_arguments)
@@ -134,7 +134,8 @@ std::vector<ImportSource> parse_import_sources(const ImportFileOptions& options)
   for (const std::string& argument : options.edge_arguments) {
     add_source(argument, 3, "--edges takes TYPE:FROM_LABEL:TO_LABEL=FILE");
   }
-  if (sources.empty()) throw_error(kInvalid, "at least one of --nodes and --edges is required");
+  if (sources.empty())
+    throw_error(kInvalid, "at least one of --nodes and --edges is required, or --from");
   return sources;
 }
 

@@ -40,6 +40,7 @@ int main(int argument_count, char** arguments) {
   add_cluster_commands(app);
   add_schema_command(app);
   add_import_command(app);
+  add_export_command(app);
   add_ingest_command(app);
   add_source_command(app);
   add_query_commands(app);

@@ -6,9 +6,11 @@
 
 #include <csignal>
 
+#include "base/text.h"
 #include "cli/commands.h"
 #include "config/data_directory.h"
 #include "io/file_descriptor.h"
+#include "io/socket_address.h"
 #include "server/node_process.h"
 
 namespace epochgraph {
@@ -17,8 +19,27 @@ namespace {
 struct NodeOptions {
   std::string config_path;
   std::string node_name;
+  std::string host;
   std::string data_directory;
+  std::uint16_t probe_port = 0;
+  bool skips_formatted = false;
 };
+
+const NodeConfig& select_node(const ClusterConfig& config, const NodeOptions& options) {
+  if (options.node_name.empty() && options.host.empty())
+    throw UsageError("--id or --host is required");
+  if (options.host.empty()) return *get_or_throw(config.find_node(options.node_name));
+  const auto is_on_host = [&](const NodeConfig& node) {
+    return !node.is_removed &&
+           get_or_throw(parse_address(node.server.address)).host == options.host;
+  };
+  if (const auto node_count = std::ranges::count_if(config.nodes, is_on_host); node_count != 1) {
+    throw_error(ErrorCode::kInvalidRequest,
+                "--host needs exactly one node on {}, and the configuration has {}",
+                quote_text(options.host), node_count);
+  }
+  return *std::ranges::find_if(config.nodes, is_on_host);
+}
 
 std::atomic<EpollEventLoop*> running_loop = nullptr;
 
@@ -31,7 +52,7 @@ void stop_running_loop(int signal_number) {
 
 void run_node(const NodeOptions& options) {
   const ClusterConfig config = load_config(options.config_path);
-  const NodeConfig& node = *get_or_throw(config.find_node(options.node_name));
+  const NodeConfig& node = select_node(config, options);
   raise_descriptor_limit();
   std::signal(SIGPIPE, SIG_IGN);
   std::signal(SIGXFSZ, SIG_IGN);  // The write then fails with an error that names the file.
@@ -53,6 +74,10 @@ void run_node(const NodeOptions& options) {
   }
 
   NodeProcess process(config, node, options.config_path, options.data_directory);
+  if (options.probe_port != 0) {
+    const std::string host = get_or_throw(parse_address(node.server.address)).host;
+    process.listen_for_probes(node.get_listen_address(format_address({host, options.probe_port})));
+  }
   running_loop = &process.get_loop();
   std::signal(SIGTERM, stop_running_loop);
   std::signal(SIGINT, stop_running_loop);
@@ -75,7 +100,13 @@ void run_node(const NodeOptions& options) {
 
 void initialize_node(const NodeOptions& options) {
   const ClusterConfig config = load_config(options.config_path);
-  const NodeConfig& node = *get_or_throw(config.find_node(options.node_name));
+  const NodeConfig& node = select_node(config, options);
+  if (options.skips_formatted &&
+      std::filesystem::exists(options.data_directory + "/sequencer/state")) {
+    // Fails if the directory belongs to another node or cluster.
+    get_or_throw(open_data_directory(options.data_directory, config, node));
+    return;
+  }
   get_or_throw(format_data_directory(options.data_directory, config, node));
 }
 
@@ -90,7 +121,7 @@ void switch_to_file_owner(const std::string& path) {
 
 void trust_sequencer(const NodeOptions& options) {
   const ClusterConfig config = load_config(options.config_path);
-  const NodeConfig& node = *get_or_throw(config.find_node(options.node_name));
+  const NodeConfig& node = select_node(config, options);
   if (!node.server.is_sequencer) {
     throw_error(ErrorCode::kInvalidRequest, "node {} is not a sequencer", node.server.name);
   }
@@ -109,37 +140,47 @@ void trust_sequencer(const NodeOptions& options) {
   fmt::print("The next start of {} counts as an ordinary voter.\n", node.server.name);
 }
 
-CLI::App& add_node_command(CLI::App& app, const char* name, const char* description,
-                           void (*run)(const NodeOptions&)) {
-  CLI::App& command = *app.add_subcommand(name, description);
+NodeOptions& add_node_options(CLI::App& command, void (*run)(const NodeOptions&)) {
   NodeOptions& options = bind_command(command, run);
   command.add_option("--config", options.config_path, "The cluster's configuration")
       ->type_name("FILE")
       ->required();
-  command.add_option("--id", options.node_name, "The node's id in that file")
-      ->type_name("ID")
-      ->required();
+  command.add_option("--id", options.node_name, "The node's id in that file")->type_name("ID");
+  command.add_option("--host", options.host, "Instead of --id: the only node on this host")
+      ->type_name("HOST")
+      ->excludes("--id");
   command.add_option("--data-dir", options.data_directory, "The node's data directory")
       ->type_name("DIR")
       ->required();
-  return command;
+  return options;
 }
 
 }  // namespace
 
 void add_node_commands(CLI::App& app) {
-  add_node_command(app, "node", "Run one node in the foreground", run_node)
-      .footer("Before a new cluster's first start, run `epochgraph init` for each sequencer.");
-  add_node_command(app, "init", "Format a sequencer's data directory for a new cluster",
-                   initialize_node)
-      .footer(
-          "Run it once, before the cluster's first start. Never run it to replace a lost disk:\n"
-          "a sequencer with an empty directory copies the log from the others.");
-  add_node_command(app, "trust-sequencer", "Let a stopped sequencer vote at once on its next start",
-                   trust_sequencer)
-      .footer(
-          "This ends a stall in which only a bare majority of the sequencers runs and this one\n"
-          "has restarted. If its directory is an old copy, acknowledged events may be lost.");
+  CLI::App& node = *app.add_subcommand("node", "Run one node in the foreground");
+  NodeOptions& node_options = add_node_options(node, run_node);
+  node.add_option("--probe-port", node_options.probe_port,
+                  "Serve /livez and /readyz on this port, without TLS or tokens")
+      ->check(CLI::Range(1, UINT16_MAX).description(""))
+      ->type_name("N");
+  node.footer("Before a new cluster's first start, run `epochgraph init` for each sequencer.");
+
+  CLI::App& init =
+      *app.add_subcommand("init", "Format a sequencer's data directory for a new cluster");
+  NodeOptions& init_options = add_node_options(init, initialize_node);
+  init.add_flag("--skip-formatted", init_options.skips_formatted,
+                "Succeed without a change if the directory is already this sequencer's");
+  init.footer(
+      "Run it once, before the cluster's first start. Never run it to replace a lost disk:\n"
+      "a sequencer with an empty directory copies the log from the others.");
+
+  CLI::App& trust = *app.add_subcommand("trust-sequencer",
+                                        "Let a stopped sequencer vote at once on its next start");
+  add_node_options(trust, trust_sequencer);
+  trust.footer(
+      "This ends a stall in which only a bare majority of the sequencers runs and this one\n"
+      "has restarted. If its directory is an old copy, acknowledged events may be lost.");
 }
 
 }  // namespace epochgraph

@@ -343,7 +343,7 @@ void add_recover_command(CLI::App& backup_command) {
       ->type_name("DIR")
       ->required();
   command.add_option("--to", options.output_directory, "A new or empty directory")
-      ->type_name("DIR")
+      ->type_name("LOCATION")
       ->required();
   command
       .add_option("--missing", options.missing_nodes,

@@ -31,7 +31,8 @@ void run_restore(const RestoreArguments& options) {
 void add_restore_command(CLI::App& app) {
   CLI::App& command = *app.add_subcommand("restore", "Load a backup into an empty cluster");
   RestoreArguments& options = bind_command(command, run_restore);
-  command.add_option("--from", options.directory, "The backup")->type_name("DIR");
+  command.add_option("--from", options.directory, "The backup: a directory or an s3:// prefix")
+      ->type_name("LOCATION");
   command.add_flag("--abort", options.is_abort, "Discard an incomplete restore");
   add_shard_options(command, options.shard);
   add_thread_option(command, options.thread_count, "Requests in flight");

@@ -151,6 +151,7 @@ class Partition {
   friend class BulkBuilder;
   friend class CheckpointWriter;
   friend class CheckpointLoader;
+  friend class ShardedApplier;
   struct Components;
 
   std::unique_ptr<Components> components_;

@@ -10,6 +10,7 @@
 
 #include "base/defect.h"
 #include "graph/hubs/test_merge_driver.h"
+#include "graph/replay/sharded_applier.h"
 #include "graph/test_workload.h"
 #include "model/slicer.h"
 
@@ -54,6 +55,7 @@ struct Coverage {
   std::size_t declined_scan_count = 0;
   std::size_t declined_cursor_count = 0;
   std::size_t restart_count = 0;
+  std::size_t sharded_epoch_count = 0;
   std::size_t compared_hash_count = 0;
   MergeCoverage merges;
 };
@@ -80,6 +82,7 @@ struct ModelOptions {
   bool has_schema_changes = false;
   bool is_memory_short = false;
   bool removes_splits = false;
+  bool replays_in_shards = false;
 };
 
 class ModelCheck {
@@ -229,8 +232,11 @@ class ModelCheck {
     next.suppressed_counts[partition.get_id()] =
         partition.get_statistics().suppressed_event_count - replica.suppressed_count;
     const std::uint64_t digest = partition.get_latest_snapshot().get_digest();
-    check_equal(digest, next.digests.try_emplace(partition.get_id(), digest).first->second,
-                "digest", ++replica.applied_index);
+    ++replica.applied_index;
+    if (!options_.replays_in_shards || partition.get_latest_snapshot().get_digest_version() != 0) {
+      check_equal(digest, next.digests.try_emplace(partition.get_id(), digest).first->second,
+                  "digest", replica.applied_index);
+    }
     if (const auto hasher = create_hasher(replica, replica.applied_index)) {
       check_graph_hash(replica, replica.applied_index, finish_hash(std::move(*hasher)));
     }
@@ -285,12 +291,52 @@ class ModelCheck {
   void restart_replica(Replica& replica) {
     if (replica.checkpoint.empty()) return;
     replica.tasks.clear();
-    replica.partition = *load_checkpoint(std::exchange(replica.checkpoint, {}));
+    replica.partition = *load_checkpoint(replica.checkpoint);
+    if (!options_.replays_in_shards) replica.checkpoint.clear();
     replica.partition->join_pool(pool_);
     limit_widening(replica);
+    const std::size_t last_index = replica.applied_index;
     replica.horizon_index = replica.applied_index = replica.checkpoint_index;
     replica.is_applying = false;
     ++coverage_.restart_count;
+    if (options_.replays_in_shards) replay_in_shards(replica, last_index);
+  }
+
+  // Starts from the loaded checkpoint, or sometimes from the empty graph.
+  void replay_in_shards(Replica& replica, std::size_t last_index) {
+    const PartitionId id = replica.partition->get_id();
+    if (workload_.choose_one_in(4)) {
+      replica.partition = std::make_unique<Partition>(id, log_[0].catalog);
+      replica.partition->join_pool(pool_);
+      replica.applied_index = 0;
+    }
+    ShardedApplier applier(
+        *replica.partition,
+        {.shard_count = workload_.choose_from<std::uint32_t>({2, 3, 7}),
+         .min_bytes_per_thread = workload_.choose_from<std::uint64_t>({100, 1 << 30})});
+    const bool is_shared = workload_.choose_one_in(2);
+    std::vector<ReplayedEpoch> epochs;
+    while (replica.applied_index < last_index) {
+      const CatalogPtr& previous_catalog = log_[replica.applied_index].catalog;
+      LoggedEpoch& next = log_[++replica.applied_index];
+      epochs.push_back({next.epoch, next.timestamp,
+                        next.catalog == previous_catalog ? nullptr : next.catalog,
+                        is_shared ? next.shared_slices[id] : next.slices[id.value]});
+      if (is_shared) epochs.back().replicated_records = next.shared_slices[kReplicatedSliceId];
+      if (workload_.choose_one_in(12)) applier.apply_epochs(std::exchange(epochs, {}));
+      ++coverage_.sharded_epoch_count;
+    }
+    applier.apply_epochs(epochs);
+    applier.finish_replay();
+    replica.horizon_index = last_index;
+    const Snapshot snapshot = replica.partition->get_latest_snapshot();
+    const auto restored =
+        load_checkpoint(write_checkpoint(*replica.partition, snapshot.get_epoch()));
+    check_equal(restored ? "" : restored.get_error().message, "", "checkpoint", last_index);
+    for (const SplitNode& node : snapshot.get_catalog()->split_nodes)
+      check_equal(snapshot.can_scan_edges(node.key), true, "can_scan_edges", last_index);
+    if (const auto hasher = create_hasher(replica, last_index))
+      check_graph_hash(replica, last_index, finish_hash(std::move(*hasher)));
   }
 
   void start_task(Replica& replica) {
@@ -542,13 +588,16 @@ class ModelCheck {
   std::string failure_;
 };
 
+std::uint64_t get_seed_count(std::uint64_t default_seed_count) {
+  const char* seed_count_text = std::getenv("GRAPH_TEST_SEEDS");
+  return seed_count_text != nullptr ? std::stoull(seed_count_text) : default_seed_count;
+}
+
 // Few seeds replay a change during a merge, and which ones do depends on the allocator. So up to
 // twice as many seeds run, until there are `min_replay_count` replays.
 Coverage check_seeds(std::uint64_t default_seed_count, bool has_schema_changes,
                      std::size_t min_replay_count = 0) {
-  const char* seed_count_text = std::getenv("GRAPH_TEST_SEEDS");
-  const std::uint64_t seed_count =
-      seed_count_text != nullptr ? std::stoull(seed_count_text) : default_seed_count;
+  const std::uint64_t seed_count = get_seed_count(default_seed_count);
   const auto first_seed = static_cast<std::uint64_t>(GTEST_FLAG_GET(random_seed));
   Coverage coverage;
   for (std::uint64_t seed = first_seed; seed < first_seed + 2 * seed_count; ++seed) {
@@ -604,6 +653,21 @@ TEST(PartitionModelTest, ReadsEqualReferenceGraphWithSchemaChangesSplitRemovalsA
       .has_schema_changes = true, .is_memory_short = true, .removes_splits = true};
   for (std::uint64_t seed = 300; seed < 320; ++seed)
     ASSERT_EQ(ModelCheck(seed, coverage, options).run_check(), "") << "seed " << seed;
+}
+
+TEST(PartitionModelTest, ReadsEqualReferenceGraphAfterShardedReplays) {
+  Coverage coverage;
+  const std::uint64_t first_seed = 400 + GTEST_FLAG_GET(random_seed);
+  for (std::uint64_t seed = first_seed; seed < first_seed + get_seed_count(24); ++seed) {
+    const ModelOptions options{.has_schema_changes = seed / 2 % 2 == 0,
+                               .is_memory_short = seed % 7 == 0,
+                               .removes_splits = seed / 4 % 2 == 0,
+                               .replays_in_shards = true};
+    ASSERT_EQ(ModelCheck(seed, coverage, options).run_check(), "") << "seed " << seed;
+  }
+  EXPECT_GT(coverage.sharded_epoch_count, 3'000U);
+  EXPECT_GT(coverage.fragment_row_count, 100U);
+  EXPECT_GT(coverage.merges.merge_count, 0U);
 }
 
 TEST(PartitionModelTest, DetectsSkippedReverseDelete) {

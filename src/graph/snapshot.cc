@@ -197,8 +197,8 @@ void Snapshot::scan_index(LabelId label, const PropertyFilter& filter, ScanCurso
       last_key = std::bit_cast<IndexCursor>(cursor.position).key;
     count = index->read_keys(selection, last_key, order == IndexOrder::kDescending, batch);
     const std::span<const IndexKey> keys = std::span(batch).first(count);
-    for (const IndexKey& key : keys) table.prefetch_slot(get_node_key(key));
-    for (const IndexKey& key : keys) table.prefetch_record(get_node_key(key));
+    for (const IndexKey& key : keys) prefetch_range(table.get_slot_range(get_node_key(key)));
+    for (const IndexKey& key : keys) prefetch_range(table.get_record_range(get_node_key(key)));
     for (const IndexKey& key : keys) {
       cursor = {ScanCursor::State::kInIndex, std::bit_cast<CursorWords>(IndexCursor{key})};
       const NodeView node = find_node(get_node_key(key));

@@ -1,3 +1,3 @@
 find_package(ZLIB REQUIRED)
 
-add_module(io epochgraph_base ZLIB::ZLIB OpenSSL::SSL OpenSSL::Crypto)
+add_module(io epochgraph_base ZLIB::ZLIB PkgConfig::zstd OpenSSL::SSL OpenSSL::Crypto)

@@ -18,7 +18,6 @@ void refuse_binary_format(const std::string& path, std::string_view bytes) {
                                                                     {"\xd0\xcf\x11\xe0", "Excel"},
                                                                     {"PAR1", "Parquet"},
                                                                     {"Obj\x01", "Avro"},
-                                                                    {"\x28\xb5\x2f\xfd", "zstd"},
                                                                     {"\xfd\x37zXZ", "xz"},
                                                                     {"\x04\x22\x4d\x18", "LZ4"},
                                                                     {"7z\xbc\xaf", "7-Zip"}});
@@ -31,13 +30,13 @@ void refuse_binary_format(const std::string& path, std::string_view bytes) {
   }
   if (name.empty()) return;
   throw_error(ErrorCode::kInvalidRequest,
-              "{} is in the {} format; convert it to plain text or gzip", path, name);
+              "{} is in the {} format; convert it to plain text, gzip or zstd", path, name);
 }
 
 }  // namespace
 
-InputFile::InputFile(std::string path, const std::string& encoding)
-    : path_(std::move(path)), encoding_(encoding), reader_(path_) {}
+InputFile::InputFile(std::string path, const std::string& encoding, std::unique_ptr<File> file)
+    : path_(std::move(path)), encoding_(encoding), reader_(path_, std::move(file)) {}
 
 InputFile::~InputFile() {
   if (converter_ != nullptr) iconv_close(converter_);

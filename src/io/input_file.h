@@ -1,5 +1,5 @@
-// Sequential reading of a user's file as UTF-8: decompresses gzip, converts other encodings and
-// drops a byte order mark. Methods throw an ErrorException that names the file.
+// Sequential reading of a user's file as UTF-8: decompresses gzip and zstd, converts other
+// encodings and drops a byte order mark. Methods throw an ErrorException that names the file.
 #pragma once
 
 #include <iconv.h>
@@ -7,14 +7,15 @@
 #include <cstdint>
 #include <string>
 
-#include "io/gzip_reader.h"
+#include "io/decompressing_reader.h"
 
 namespace epochgraph {
 
 class InputFile {
  public:
   // An empty `encoding` means UTF-8, or UTF-16 if the file has that byte order mark.
-  InputFile(std::string path, const std::string& encoding);
+  // Without a `file`, `path` is local and may be a pipe.
+  InputFile(std::string path, const std::string& encoding, std::unique_ptr<File> file = nullptr);
   ~InputFile();
   InputFile(const InputFile&) = delete;
   InputFile& operator=(const InputFile&) = delete;
@@ -31,7 +32,7 @@ class InputFile {
 
   std::string path_;
   std::string encoding_;
-  GzipReader reader_;
+  DecompressingReader reader_;
   std::uint64_t decompressed_byte_count_ = 0;
   iconv_t converter_ = nullptr;
   std::string unconverted_bytes_;

@@ -76,6 +76,12 @@ Error make_socket_error() {
 
 }  // namespace
 
+struct Stream::HandshakeStep {
+  std::unique_ptr<TlsSession> tls;
+  Status status;
+  std::atomic<bool> is_cancelled = false;
+};
+
 Stream::Stream(EpollEventLoop& loop, FileDescriptor socket, std::unique_ptr<TlsSession> tls)
     : loop_(&loop), socket_(std::move(socket)), tls_(std::move(tls)), read_size_(kMinReadBytes) {
   loop_->watch_descriptor(get_descriptor(), watched_events_, *this);
@@ -88,6 +94,7 @@ Stream::~Stream() {
 }
 
 void Stream::stop_watching() {
+  if (handshake_step_) handshake_step_->is_cancelled = true;
   loop_->cancel_timer(std::exchange(resume_timer_, {}));
   loop_->cancel_timer(std::exchange(close_timer_, {}));
   loop_->remove_watcher(get_descriptor());
@@ -101,6 +108,7 @@ std::unique_ptr<Stream> Stream::adopt_socket(EpollEventLoop& loop, FileDescripto
 
 void Stream::detach_from_loop() {
   GRAPH_CHECK(state_ == State::kOpen, "a stream in state {} is detached", static_cast<int>(state_));
+  GRAPH_CHECK(!handshake_step_, "a stream is detached during its TLS handshake");
   stop_watching();
   loop_ = nullptr;
   handler_ = nullptr;
@@ -189,7 +197,7 @@ void Stream::handle_events(std::uint32_t events) {
 }
 
 void Stream::read_input() {
-  if (is_reading_paused_) return;
+  if (is_reading_paused_ || handshake_step_) return;
   if (are_retained_buffers_limited_ && limited_input_bytes > kLimitedInputBudgetBytes) {
     read_size_ = kMinReadBytes;
   }
@@ -211,23 +219,50 @@ void Stream::read_input() {
       (state_ != State::kFlushingBeforeClose || !tls_ || tls_->is_established())) {
     return;
   }
-  if (tls_) {
-    if (const Status status = decrypt_input({buffer, static_cast<std::size_t>(size)}); !status) {
-      // The alert tells the peer the cause.
-      tls_->write_shutdown(unsent_);
-      send(get_descriptor(), unsent_.data() + unsent_offset_, unsent_.size() - unsent_offset_,
-           MSG_NOSIGNAL);
-      return close_now(status.get_error().message);
-    }
-  } else {
+  if (!tls_) {
     input_end_ += size;
+    return deliver_input();
   }
-  if (state_ == State::kOpen && !get_input().empty()) deliver_input();
+  Status status = tls_->add_received_bytes({buffer, static_cast<std::size_t>(size)});
+  if (status && is_handshake_offloaded_ && !tls_->is_established()) return start_handshake_step();
+  handle_tls_input(std::move(status));
 }
 
-Status Stream::decrypt_input(std::string_view wire_bytes) {
+void Stream::start_handshake_step() {
+  handshake_step_ = std::make_shared<HandshakeStep>();
+  handshake_step_->tls = std::move(tls_);
+  update_watched_events();
+  loop_->run_on_worker(
+      WorkerQueue::kBulk,
+      [step = handshake_step_] {
+        if (!step->is_cancelled) step->status = step->tls->advance_handshake();
+      },
+      [this, step = handshake_step_] {
+        if (step->is_cancelled) return;
+        handshake_step_.reset();
+        tls_ = std::move(step->tls);
+        update_watched_events();
+        request_flush();
+        handle_tls_input(std::move(step->status));
+      });
+}
+
+void Stream::handle_tls_input(Status status) {
+  if (status) status = decrypt_input();
+  if (!status) {
+    // The alert tells the peer the cause.
+    tls_->write_shutdown(unsent_);
+    send(get_descriptor(), unsent_.data() + unsent_offset_, unsent_.size() - unsent_offset_,
+         MSG_NOSIGNAL);
+    return close_now(status.get_error().message);
+  }
+  if (state_ == State::kOpen && !is_reading_paused_ && !get_input().empty()) deliver_input();
+}
+
+Status Stream::decrypt_input() {
   const bool was_established = tls_->is_established();
-  RETURN_IF_ERROR(tls_->add_received_bytes(wire_bytes));
+  // A part of a KeyUpdate makes is_established false again, when the stream may be detached.
+  if (was_established) is_handshake_offloaded_ = false;
   while (true) {
     if (!try_reserve_input(kMinReadBytes))
       return make_error(ErrorCode::kUnavailable, "{}", kNoMemoryReason);
@@ -301,7 +336,7 @@ bool Stream::try_reserve_input(std::size_t size) {
 
 void Stream::flush_output() {
   is_flush_requested_ = false;
-  if (state_ == State::kDiscardingInput) return;
+  if (state_ == State::kDiscardingInput || handshake_step_) return;
   const bool had_backlog = is_write_blocked_ || output_.size() > kMinReadBytes;
   if (const Status status = write_output(); !status) return close_now(status.get_error().message);
   update_watched_events();
@@ -364,6 +399,7 @@ void Stream::update_watched_events() {
   std::uint32_t events = 0;
   if (!is_reading_paused_ && !has_input_ended_) events |= EPOLLIN;
   if (is_write_blocked_) events |= EPOLLOUT;
+  if (handshake_step_) events = 0;
   if (events == watched_events_) return;
   watched_events_ = events;
   loop_->watch_descriptor(get_descriptor(), events, *this);

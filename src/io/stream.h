@@ -85,6 +85,9 @@ class Stream final : private DescriptorWatcher {
   // Only small buffers are kept while they are empty, and reads are small while the large buffers
   // of all such streams exceed a budget. For clients, of which there may be thousands.
   void limit_retained_buffers() { are_retained_buffers_limited_ = true; }
+  // The TLS handshake, whose key exchange can take milliseconds, then runs on WorkerQueue::kBulk.
+  // Such a stream may be detached only after its first input.
+  void offload_handshake() { is_handshake_offloaded_ = true; }
   // Lists the socket in `sockets` until it closes, or until forbid_eviction is called.
   void allow_eviction(std::shared_ptr<EvictableSockets> sockets) {
     eviction_registration_.emplace(std::move(sockets), get_descriptor());
@@ -116,6 +119,7 @@ class Stream final : private DescriptorWatcher {
 
  private:
   enum class State : std::uint8_t { kOpen, kFlushingBeforeClose, kDiscardingInput, kClosed };
+  struct HandshakeStep;
 
   void handle_events(std::uint32_t events) override;
   void flush_output() override;
@@ -124,7 +128,10 @@ class Stream final : private DescriptorWatcher {
     is_flush_requested_ = true;
   }
   void read_input();
-  Status decrypt_input(std::string_view wire_bytes);
+  void start_handshake_step();
+  // `status` is that of the last call of tls_, which holds the received bytes.
+  void handle_tls_input(Status status);
+  Status decrypt_input();
   void deliver_input();
   void handle_peer_shutdown();
   void finish_output();
@@ -142,6 +149,8 @@ class Stream final : private DescriptorWatcher {
   FileDescriptor socket_;
   std::optional<EvictableSockets::Registration> eviction_registration_;  // Ends before socket_.
   std::unique_ptr<TlsSession> tls_;
+  // While set, it owns the TLS session, and the stream neither reads nor writes.
+  std::shared_ptr<HandshakeStep> handshake_step_;
   StreamHandler* handler_ = nullptr;
   State state_ = State::kOpen;
 
@@ -159,6 +168,7 @@ class Stream final : private DescriptorWatcher {
   bool is_reading_paused_ = false;
   bool is_read_size_limited_ = false;
   bool are_retained_buffers_limited_ = false;
+  bool is_handshake_offloaded_ = false;
   bool has_input_ended_ = false;
   bool is_write_blocked_ = false;
   bool is_flush_requested_ = false;

@@ -129,12 +129,14 @@ Result<std::size_t> TlsSession::read_plain_text(std::span<char> buffer) {
   return size;
 }
 
-Status TlsSession::write_records(std::string& plain_text, std::string& wire_bytes) {
+Status TlsSession::advance_handshake() {
   if (session_ == nullptr) return make_creation_error();
-  if (!is_established()) {
-    const int result = SSL_do_handshake(session_);
-    if (result != 1) RETURN_IF_ERROR(check_result(result));
-  }
+  const int result = SSL_do_handshake(session_);
+  return result == 1 ? Status() : check_result(result);
+}
+
+Status TlsSession::write_records(std::string& plain_text, std::string& wire_bytes) {
+  if (!is_established()) RETURN_IF_ERROR(advance_handshake());
   if (is_established()) {
     for (std::size_t offset = 0; offset < plain_text.size(); offset += kEncryptionChunkBytes) {
       const std::size_t size = std::min(kEncryptionChunkBytes, plain_text.size() - offset);

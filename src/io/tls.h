@@ -34,6 +34,8 @@ class TlsSession {
 
   // Discards the bytes once the peer has sent close_notify.
   Status add_received_bytes(std::string_view wire_bytes);
+  // Processes the received bytes of the handshake. The next two methods also do.
+  Status advance_handshake();
   // Advances the handshake and decrypts into `buffer`. Returns 0 if more bytes are needed.
   Result<std::size_t> read_plain_text(std::span<char> buffer);
   // Appends pending handshake records to `wire_bytes`. Once the handshake is complete, also

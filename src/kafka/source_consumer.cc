@@ -158,8 +158,9 @@ Status SourceConsumer::check_sample(const EndOffsetSample& sample) const {
 void SourceConsumer::handle_event(MonitorReport report) {
   const Status status = report.sample ? check_sample(*report.sample) : report.sample.get_error();
   monitor_error_ = status ? "" : status.get_error().message;
+  if (status) end_offsets_ = report.sample->end_offsets;
+  if (!std::exchange(has_monitor_report_, true)) submit_halt_if_due();
   if (!status) return;
-  end_offsets_ = report.sample->end_offsets;
   // Without every second sample, a lagging source's watermark advances in larger steps.
   if (unreached_samples_.size() >= kMaxUnreachedSamples) {
     std::erase_if(unreached_samples_,
@@ -171,6 +172,11 @@ void SourceConsumer::handle_event(MonitorReport report) {
 void SourceConsumer::handle_event(ReaderReport report) {
   are_positions_verified_ = report.error.empty();
   reader_error_ = std::move(report.error);
+}
+
+void SourceConsumer::handle_event(HaltRequest request) {
+  next_halt_cause_ = std::move(request.cause);
+  submit_halt_if_due();
 }
 
 void SourceConsumer::handle_event(CatalogRequest request) {
@@ -275,6 +281,12 @@ void SourceConsumer::complete_batch(std::uint64_t id) {
     counters_->match_counts[index] += batch.match_counts[index];
   channel_->release_bytes(batch.get_byte_count());
   if (batches_.empty() || batches_.begin()->first > id) submit_error_.clear();
+  submit_halt_if_due();
+}
+
+// The halt replaces the lease, so the leader refuses an earlier heartbeat that arrives after it.
+void SourceConsumer::submit_halt_if_due() {
+  if (next_halt_cause_ && batches_.empty() && has_monitor_report_) send_heartbeat();
 }
 
 void SourceConsumer::advance_watermark() {

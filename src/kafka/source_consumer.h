@@ -85,7 +85,7 @@ class SourceConsumer : public std::enable_shared_from_this<SourceConsumer> {
     source_.binding = binding;
     unsaved_binding_ = encode_source_record(binding);
   }
-  void handle_event(HaltRequest request) { next_halt_cause_ = std::move(request.cause); }
+  void handle_event(HaltRequest request);
   void handle_event(AnchorReport report) { unsaved_anchors_[report.partition] = report.anchor; }
   void handle_event(CatalogRequest request);
 
@@ -105,6 +105,8 @@ class SourceConsumer : public std::enable_shared_from_this<SourceConsumer> {
   void advance_watermark();
   std::string describe_error() const;
   void send_heartbeat();
+  // Submits a requested halt or resumption without waiting for the next heartbeat.
+  void submit_halt_if_due();
 
   const SourceContext& context_;
   SourceState source_;
@@ -124,6 +126,7 @@ class SourceConsumer : public std::enable_shared_from_this<SourceConsumer> {
   std::map<std::size_t, PartitionAnchor> unsaved_anchors_;
   SkipRecorder skip_recorder_;
 
+  bool has_monitor_report_ = false;  // Without one, a halt would save outdated end offsets.
   std::string monitor_error_;
   std::string reader_error_;
   std::string submit_error_;

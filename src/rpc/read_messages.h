@@ -63,7 +63,7 @@ struct ReadRequest {
   std::string_view payload;
   std::optional<ReadForwarding> forwarding;
 
-  // A branch is refused where another request would be held or move to the background.
+  // An interactive branch is refused where another request would be held or become a long read.
   bool is_branch() const { return forwarding && forwarding->branch_id != 0; }
 };
 

@@ -48,9 +48,14 @@ void ClientDistributor::pass_socket(std::size_t index, Server ClientServers::* s
                                     FileDescriptor socket) {
   ClientServers& target = *servers_[index];
   evict_if_descriptors_are_short(target, socket);
-  target.loop.post_task([&target, server, tls = tls_.get(), socket = std::move(socket)]() mutable {
-    (target.*server).accept_connection(Stream::adopt_socket(target.loop, std::move(socket), tls));
-  });
+  // The main loop's bulk queue holds checkpoints, behind which a handshake must not wait.
+  const bool is_worker = &target.loop != &loop_;
+  target.loop.post_task(
+      [&target, server, is_worker, tls = tls_.get(), socket = std::move(socket)]() mutable {
+        std::unique_ptr<Stream> stream = Stream::adopt_socket(target.loop, std::move(socket), tls);
+        if (is_worker) stream->offload_handshake();
+        (target.*server).accept_connection(std::move(stream));
+      });
 }
 
 Status ClientDistributor::listen_for_http(const std::string& address) {
@@ -119,14 +124,16 @@ void ClientDistributor::sample_loads() {
       },
       [this] {
         const std::size_t previous_count = balancer_.get_active_count();
+        const bool was_polling = balancer_.should_poll();
         for (const ConnectionMove& move : balancer_.plan_moves(loads_)) move_connections(move);
-        if (balancer_.get_active_count() != previous_count) apply_active_count();
+        if (balancer_.get_active_count() != previous_count)
+          active_count_handler_(balancer_.get_active_count());
+        if (balancer_.should_poll() != was_polling) update_polling();
         loop_.start_timer(WorkerBalancer::kInterval, [this] { sample_loads(); });
       });
 }
 
-void ClientDistributor::apply_active_count() {
-  active_count_handler_(balancer_.get_active_count());
+void ClientDistributor::update_polling() {
   if (balancer_.should_poll()) {
     post_to_all([](ClientServers& servers) { servers.loop.enable_busy_polling(); });
   } else {

@@ -43,7 +43,7 @@ class ClientDistributor {
   void pass_socket(std::size_t index, Server ClientServers::* server, FileDescriptor socket);
   void post_to_all(void (*task)(ClientServers&));
   void sample_loads();
-  void apply_active_count();
+  void update_polling();
   void move_connections(const ConnectionMove& move);
   void check_drain();
 

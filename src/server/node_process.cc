@@ -120,6 +120,28 @@ void NodeProcess::drain_roles() {
                   settings_.sequencer.election_timeout_ms * 1ms);
 }
 
+void NodeProcess::listen_for_probes(const std::string& address) {
+  probes_.emplace(loop_, [this] { return check_readiness(); });
+  listen_with_retries([&] { return probes_->listen_on(address); });
+}
+
+Status NodeProcess::check_readiness() {
+  if (sequencer_ && sequencer_->is_recovering())
+    return make_error(ErrorCode::kUnavailable, "this sequencer is recovering");
+  if (gateway_) RETURN_IF_ERROR(gateway_->check_readiness());
+  if (!storage_ || have_replicas_caught_up_) return {};
+  const std::vector<ReplicaProgress> replicas = storage_->list_replica_progress();
+  if (replicas.empty() && !storage_->has_read_log())
+    return make_error(ErrorCode::kUnavailable, "this server does not know its partitions yet");
+  for (const ReplicaProgress& replica : replicas) {
+    if (replica.state == ReplicaState::kServing) continue;
+    return make_error(ErrorCode::kUnavailable, "the replica of partition {} is recovering",
+                      replica.partition);
+  }
+  have_replicas_caught_up_ = true;
+  return {};
+}
+
 void NodeProcess::drain_gateway() {
   spdlog::info("draining the gateway; SIGINT stops it at once");
   gateway_->mark_stopping();

@@ -15,6 +15,7 @@
 #include "rpc/status_messages.h"
 #include "sequencer/sequencer.h"
 #include "server/client_distributor.h"
+#include "server/probe_server.h"
 #include "server/query_memory.h"
 #include "server/thread_counts.h"
 #include "server/worker.h"
@@ -34,8 +35,13 @@ class NodeProcess {
   // EpollEventLoop::request_stop. Storage needs no preparation: when its connections close, the
   // gateways repeat its reads on other replicas at once.
   void drain_roles();
+  // Starts a ProbeServer, or throws an ErrorException.
+  void listen_for_probes(const std::string& address);
 
  private:
+  // Succeeds if this node can take over from another one: its sequencer votes, its replicas have
+  // caught up since the start, and its gateway is ready.
+  Status check_readiness();
   void drain_gateway();
   void start_roles(const NodeConfig& node, const std::string& config_path);
   void create_workers(const ClusterConfig& config);
@@ -69,6 +75,9 @@ class NodeProcess {
   std::optional<ClientServers> client_servers_;  // Only without workers.
   std::vector<std::unique_ptr<Worker>> workers_;
   std::optional<ClientDistributor> clients_;
+  std::optional<ProbeServer> probes_;
+  // Never reset: a rebuild gives all servers recovering replicas at once, and they keep serving.
+  bool have_replicas_caught_up_ = false;
 };
 
 }  // namespace epochgraph

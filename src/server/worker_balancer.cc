@@ -22,6 +22,7 @@ void WorkerBalancer::update_active_count(std::span<const WorkerLoad> active_load
   const auto count = static_cast<double>(active_count_);
   double utilization = 0;
   for (const WorkerLoad& load : active_loads) utilization += load.utilization / count;
+  are_all_busy_ = active_count_ == worker_count_ && utilization > kMaxPredictedUtilization;
   const bool is_underloaded =
       active_count_ > 1 && utilization * std::pow(count / (count - 1), 1 - kSpreadCostExponent) <=
                                kMaxPredictedUtilization;

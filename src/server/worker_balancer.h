@@ -29,9 +29,9 @@ class WorkerBalancer {
   explicit WorkerBalancer(std::size_t worker_count) : worker_count_(worker_count) {}
 
   std::size_t get_active_count() const { return active_count_; }
-  // Polling gives a small client pool 15 to 35% more queries per second. Under a load that needs
-  // several workers, it costs each a tenth of a core and does not lower the p99.
-  bool should_poll() const { return active_count_ == 1; }
+  // Polling gives a small client pool 15 to 55% more queries per second, and costs each active
+  // worker its short waits. So only a single worker polls, or all do while few such waits remain.
+  bool should_poll() const { return active_count_ == 1 || are_all_busy_; }
   // The index of the worker for a new connection.
   std::size_t select_worker() { return selection_count_++ % active_count_; }
   // Called every kInterval with the load of each worker. The moves give the active workers equal
@@ -45,6 +45,7 @@ class WorkerBalancer {
 
   const std::size_t worker_count_;
   std::size_t active_count_ = 1;
+  bool are_all_busy_ = false;
   std::size_t selection_count_ = 0;
   Duration overload_duration_{};
   Duration underload_duration_{};

@@ -51,6 +51,14 @@ TEST_F(WorkerBalancerTest, SpreadsABurstAtOnceAndShrinksStepByStep) {
   EXPECT_THAT(counts_, ElementsAre(4, 4, 4, 0));
 }
 
+TEST_F(WorkerBalancerTest, SeveralWorkersPollOnlyWhileAllAreBusy) {
+  run_load(3.6, 1s);
+  EXPECT_TRUE(balancer_.should_poll());
+  run_load(2.7, 10s);
+  EXPECT_THAT(counts_, ElementsAre(3, 3, 3, 3));
+  EXPECT_FALSE(balancer_.should_poll());
+}
+
 TEST_F(WorkerBalancerTest, RarelyRepeatsAShrinkThatOverloadedAWorker) {
   run_load(0.9, 100s);
   int overloaded_count = 0;

@@ -76,6 +76,7 @@ class RateLimiter {
   // `bytes_per_second` 0 means no limit.
   explicit RateLimiter(std::int64_t bytes_per_second) : bytes_per_second_(bytes_per_second) {}
 
+  void set_rate(std::int64_t bytes_per_second) { bytes_per_second_ = bytes_per_second; }
   void set_suspended(bool is_suspended) { is_suspended_ = is_suspended; }
   // Returns the delay after which a batch of `byte_count` bytes may proceed.
   Duration reserve_bytes(MonotonicTime now, std::size_t byte_count) {

@@ -97,6 +97,8 @@ class StorageServer::Components final : private StorageEvents {
     return replicas;
   }
 
+  bool has_read_log() { return manager_ && manager_->get_follower().has_caught_up_subscription(); }
+
   SharedReplicas& get_shared_replicas() { return replica_set_.get_shared(); }
 
  private:
@@ -293,6 +295,8 @@ Status StorageServer::start() { return components_->start_role(); }
 std::vector<ReplicaProgress> StorageServer::list_replica_progress() const {
   return components_->list_replica_progress();
 }
+
+bool StorageServer::has_read_log() const { return components_->has_read_log(); }
 
 void StorageServer::collect_waiting_work(MetricSamples& samples) const {
   components_->collect_waiting_work(samples);

@@ -26,6 +26,8 @@ class StorageServer {
   void collect_metrics(MetricSamples& samples) const;
   // What a ProgressReport would hold now.
   std::vector<ReplicaProgress> list_replica_progress() const;
+  // Until then, the log may assign replicas that list_replica_progress lacks.
+  bool has_read_log() const;
   // The part of the metrics that rpc/waiting_work.h describes.
   void collect_waiting_work(MetricSamples& samples) const;
   // For the StorageReaders of other threads.

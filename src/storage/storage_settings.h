@@ -18,6 +18,7 @@ struct StorageSettings {
   std::int64_t checkpoint_min_wal_bytes = std::int64_t{16} << 20;
   std::int64_t checkpoint_wal_percent = 75;
   std::int64_t checkpoint_max_wal_bytes = std::int64_t{384} << 20;
+  std::int64_t replay_threads = 0;
   std::int64_t checkpoint_bytes_per_second = std::int64_t{32} << 20;
   std::int64_t checkpoint_disk_percent = 3;
   std::int64_t transfer_bytes_per_second = std::int64_t{64} << 20;
@@ -43,15 +44,19 @@ struct StorageSettings {
                   "Size of the WAL below the horizon, relative to the graph, that starts one");
     visitor.visit(
         "checkpoint_max_wal_bytes", checkpoint_max_wal_bytes,
-        "WAL below the horizon, per replica, from which checkpoints run at full speed; it "
-        "bounds the time of a restart");
+        "WAL below the horizon, per thread that would replay it, from which checkpoints run at "
+        "full speed; it bounds the time of a restart");
+    visitor.visit("replay_threads", replay_threads,
+                  "Threads that replay the WAL of one replica, at most 64; 0 for one per 64 MiB of "
+                  "its graph, within its share of the CPUs");
     visitor.visit("checkpoint_bytes_per_second", checkpoint_bytes_per_second,
                   "Rate limit for writing checkpoints; 0 for none");
     visitor.visit(
         "checkpoint_disk_percent", checkpoint_disk_percent,
         "Share of a checkpoint's time spent waiting for the disk; it pauses for the rest");
     visitor.visit("transfer_bytes_per_second", transfer_bytes_per_second,
-                  "Rate limit for sending data to recovering replicas; 0 for none");
+                  "Rate limit for sending data to recovering replicas; 0 for none. The default, "
+                  "but no other value, grows in proportion to a replica above 10 GiB");
     visitor.visit("hub_split_degree", hub_split_degree,
                   "Edge count from which a node is proposed for splitting");
     visitor.visit(

@@ -95,6 +95,7 @@ class WriteAheadLog {
   // The log holds the indexes [get_first_index(), get_next_index()).
   std::uint64_t get_first_index() const;
   std::uint64_t get_next_index() const;
+  std::size_t get_segment_count() const { return segments_.size(); }
   // The size of the frames in all segments that were not released.
   std::uint64_t get_byte_count() const;
 

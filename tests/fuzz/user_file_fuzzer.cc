@@ -22,7 +22,7 @@ FUZZ_TARGET(input) {
   const Result<std::uint64_t> row_count = catch_error([&] {
     const CsvEventMapping mapping({.path = "input", .name = "A"}, schema, options, input);
     return mapping.convert_block({std::string(input.substr(mapping.get_header().get_size()))}, 1,
-                                 events);
+                                 events, nullptr, nullptr);
   });
   if (!row_count) return;
   GRAPH_CHECK(parse_event_lines(events, schema)->event_count == *row_count, "rows were lost");

@@ -21,6 +21,14 @@ constexpr std::array kPatterns{
 
 class AggregatePushdownTest : public testing::TestWithParam<int> {
  protected:
+  // Column batches share their loops with the scan's aggregates, so they would hide a defect.
+  PaymentGraph::Answer run_reference(PlannerRule rule, std::string_view text,
+                                     std::string_view parameters = "{}") {
+    return graph_.run_query(text, parameters,
+                            PlannerRuleSet()
+                                .set(static_cast<std::size_t>(rule))
+                                .set(static_cast<std::size_t>(PlannerRule::kColumnBatches)));
+  }
   void expect_pushdown(PlannerRule rule, std::string_view columns) {
     const std::string explain = fmt::format("EXPLAIN {}RETURN {}", kWindow, columns);
     EXPECT_THAT(graph_.run_query(explain).rows, Contains(HasSubstr("counting"))) << explain;
@@ -30,8 +38,7 @@ class AggregatePushdownTest : public testing::TestWithParam<int> {
     for (const std::string_view pattern : kPatterns) {
       for (const char* key : {"", "m.id, "}) {
         const std::string text = fmt::format("{}RETURN {}{}", pattern, key, columns);
-        EXPECT_EQ(graph_.run_query(text).rows,
-                  graph_.run_without(PlannerRule::kEdgeCounting, text).rows)
+        EXPECT_EQ(graph_.run_query(text).rows, run_reference(PlannerRule::kEdgeCounting, text).rows)
             << text;
       }
     }
@@ -56,7 +63,7 @@ TEST_P(AggregatePushdownTest, FoldsEqualBatches) {
   for (const std::string_view pattern : kPatterns) {
     const std::string text = fmt::format(
         "{}RETURN count(*), sum(p.fee), avg(CASE WHEN p.declined THEN p.amount END)", pattern);
-    const PaymentGraph::Answer expected = graph_.run_without(PlannerRule::kEdgeTotals, text);
+    const PaymentGraph::Answer expected = run_reference(PlannerRule::kEdgeTotals, text);
     for (int count = 0; count < 3; ++count) {
       const PaymentGraph::Answer answer = graph_.run_query(text);
       EXPECT_EQ(answer.rows, expected.rows) << text;
@@ -89,8 +96,7 @@ TEST_P(AggregatePushdownTest, OtherCasesKeepTheirMeaning) {
         "min(CASE WHEN p.declined THEN 1 END)", "count(CASE WHEN p.declined THEN null END)",
         "count(DISTINCT p.amount)"}) {
     const std::string text = fmt::format("{}RETURN {}", kWindow, column);
-    EXPECT_EQ(graph_.run_query(text).rows,
-              graph_.run_without(PlannerRule::kEdgeCounting, text).rows)
+    EXPECT_EQ(graph_.run_query(text).rows, run_reference(PlannerRule::kEdgeCounting, text).rows)
         << text;
   }
 }
@@ -105,15 +111,14 @@ TEST_P(AggregatePushdownTest, StringSetsAreTestedInTheScan) {
         "p.status IN $short", "p.status IN $empty", "p.status IN $none", "p.status IN $long"}) {
     const std::string text = fmt::format("{}AND {} RETURN p.id", kWindow, predicate);
     const PaymentGraph::Answer answer = graph_.run_query(text, kParameters);
-    EXPECT_EQ(answer.rows,
-              graph_.run_without(PlannerRule::kStringSetPushdown, text, kParameters).rows)
+    EXPECT_EQ(answer.rows, run_reference(PlannerRule::kStringSetPushdown, text, kParameters).rows)
         << text;
     EXPECT_EQ(answer.counters.edge_count > answer.rows.size(), predicate.ends_with("$long"))
         << text;
     const std::string sum =
         fmt::format("{}AND {} RETURN count(*), sum(p.fee), count(DISTINCT c)", kWindow, predicate);
     EXPECT_EQ(graph_.run_query(sum, kParameters).rows,
-              graph_.run_without(PlannerRule::kStringSetPushdown, sum, kParameters).rows)
+              run_reference(PlannerRule::kStringSetPushdown, sum, kParameters).rows)
         << sum;
   }
 }

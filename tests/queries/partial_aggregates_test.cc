@@ -119,6 +119,7 @@ class ShopGraph {
         operation, format_id(id), id % kUserCount,
         properties.empty() ? "" : fmt::format(R"(,"props":{{{}}})", properties)));
   }
+  void update_edge(int id) { write_edge("upsert", id, draw_properties(times_[id])); }
   void add_random_event() {
     const int choice = draw_below(100);
     const int id = draw_below(next_id_);
@@ -128,7 +129,7 @@ class ShopGraph {
       write_edge("delete", choice < 40 ? id : deleted_count_++ + next_id_ / 2, "");
     } else if (choice < 98) {
       if (choice < 51) times_[id] = get_time() - draw_below(1100);
-      write_edge("upsert", id, draw_properties(times_[id]));
+      update_edge(id);
     } else {
       add_event(fmt::format(R"("op":"delete_node","label":"User","id":{})", id % kUserCount));
     }
@@ -442,6 +443,35 @@ TEST_P(PartialAggregateCostTest, WarmQueryReadsOnlyChangesAndWindowEnds) {
     EXPECT_TRUE(graph_.check_query(fmt::format("{}{}", kHub, text), parameters,
                                    graph_.get_cluster().get_epoch() - 1));
   }
+}
+
+TEST_P(PartialAggregateCostTest, ChangesJoinTilesUntilAReadSplitsThem) {
+  const std::string text =
+      fmt::format("{}WHERE {} AND p.id <> $edge RETURN count(*), stDev(p.fee), sum(p.amount % 7)",
+                  kHub, kWindows[1]);
+  const auto run_window = [&](int age_ms, int epoch_distance = 0) {
+    const std::string parameters =
+        fmt::format(R"({{"age":{},"edge":{}}})", age_ms, graph_.format_id(kEdgeCount / 3));
+    const Epoch epoch = graph_.get_cluster().get_epoch() - epoch_distance;
+    const Answer answer = graph_.run_query(text, parameters, epoch, false);
+    EXPECT_EQ(answer.rows, graph_.run_query(text, parameters, epoch, true).rows) << age_ms;
+    return answer;
+  };
+  const auto change_edges = [&] {
+    for (int count = 0; count < 1000; ++count) graph_.update_edge(graph_.draw_below(kEdgeCount));
+    graph_.apply_events();
+  };
+  for (int count = 0; count < 2; ++count) run_window(2000);
+  for (int count = 0; count < 3; ++count) {
+    change_edges();
+    run_window(2000);
+  }
+  EXPECT_LT(run_window(2000).edge_count, 1000U);
+  run_window(2000, 1);
+  // The new bound is within a joined tile. Its parts stay separate while changes are few.
+  EXPECT_GT(run_window(500, 1).edge_count, 2500U);
+  graph_.apply_random_events(20);
+  for (const int age_ms : {500, 497, 494}) EXPECT_LT(run_window(age_ms).edge_count, 1000U);
 }
 
 TEST_P(PartialAggregateCostTest, AbandonedQueriesWarmTheListInShortSteps) {

@@ -67,6 +67,13 @@ class BulkLoadTest : public testing::TestWithParam<std::uint64_t> {
     memory.get_used_bytes = [free_bytes] { return kMemoryBytes - free_bytes; };
   }
 
+  // Each server misses every third run.
+  bool is_missed_delivery(ServerId receiver, MessageType type, std::string_view payload) const {
+    return type == RunDelivery::kType &&
+           receiver ==
+               servers_[decode_from_string<RunDelivery>(payload)->parts[0].header.run.number % 3];
+  }
+
   bool has_run_files(ServerId server) {
     return std::ranges::any_of(simulator_.get_server(server).disk.take_image().files,
                                [](const auto& file) { return is_run_file(file.first); });
@@ -112,12 +119,32 @@ INSTANTIATE_TEST_SUITE_P(Seeds, BulkLoadTest, testing::Range<std::uint64_t>(1, 4
 
 TEST_P(BulkLoadTest, RepairsRunsIfNoReplicaHasAll) {
   start_load([this](ServerId receiver, MessageType type, std::string_view payload) {
-    if (type != RunDelivery::kType) return false;
-    return receiver ==
-           servers_[decode_from_string<RunDelivery>(payload)->parts[0].header.run.number % 3];
+    return is_missed_delivery(receiver, type, payload);
   });
   expect_loaded_graph();
   EXPECT_GT(message_counts_[RunRepairReply::kType], 0U);
+}
+
+TEST_P(BulkLoadTest, ReportsNoConflictAtAnyMomentOfARepair) {
+  std::set<std::string> errors;
+  start_load([&](ServerId receiver, MessageType type, std::string_view payload) {
+    if (type == LoadReport::kType) {
+      const LoadReport report = *decode_from_string<LoadReport>(payload);
+      for (const ReplicaLoadReport& replica : report.replicas) {
+        if (replica.error) errors.insert(replica.error->message);
+      }
+    }
+    return is_missed_delivery(receiver, type, payload);
+  });
+  wait_until([this] { return message_counts_[RunRepairRequest::kType] > 0; });
+  Messenger& messenger =
+      simulator_.get_server(cluster_.get_gateway_ids()[0]).get_context().messenger;
+  for (int count = 0; count < 2000; ++count, simulator_.scheduler.run_for(100us)) {
+    for (const ServerId server : servers_)
+      messenger.send_message(server, LoadReportRequest{0, get_load().begin_epoch});
+  }
+  expect_loaded_graph();
+  EXPECT_THAT(errors, testing::IsEmpty());
 }
 
 TEST_P(BulkLoadTest, CopiesThePartitionsToAServerWithoutRuns) {

@@ -42,6 +42,7 @@ int main(int argc, char** argv) {
   app.add_option("--require", required_counts, "Coverage counts that must not be 0");
   app.add_option("--faults", options.fault_kinds,
                  "Inject only these kinds of fault into the cluster");
+  app.add_option("--replay-threads", options.replay_threads, "Shards in which a WAL is replayed");
   app.add_flag("--no-faults", has_no_faults, "Inject no faults");
   app.add_flag("--source-and-restore", options.has_source_and_restore,
                "Give every seed a Kafka source and a restore");

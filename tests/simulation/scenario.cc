@@ -112,6 +112,12 @@ constexpr auto kCombinedCounts = std::to_array<const char*>(
     {"bulk_loads", "merged_upserts", "suppressed_upserts", "conditions_met", "conditions_failed",
      "dropped_properties", "ttl_changes", "merged_hubs", "limit_memory"});
 
+ClusterSettings choose_settings(const ScenarioOptions& options, Random& random) {
+  ClusterSettings settings = draw_placement_settings(draw_settings(random), options.seed);
+  settings.storage.replay_threads = options.replay_threads;
+  return settings;
+}
+
 class Scenario {
  public:
   // With `origin`, whose phases have ended, this is the cluster into which its backups are
@@ -120,9 +126,8 @@ class Scenario {
       : options_(options),
         simulator_(simulator),
         origin_(origin),
-        settings_(origin != nullptr
-                      ? origin->settings_
-                      : draw_placement_settings(draw_settings(simulator.random), options.seed)),
+        settings_(origin != nullptr ? origin->settings_
+                                    : choose_settings(options, simulator.random)),
         shape_(
             adapt_shape_to_sites(draw_shape(simulator.random, options.seed,
                                             origin != nullptr ? origin->shape_.partition_count : 0),
@@ -275,9 +280,7 @@ class Scenario {
     if (origin_ == nullptr &&
         !run_until([&] { return !schema_changes_.has_unacknowledged_change(); }, kRecoveryTimeout))
       return report_no_progress("after the faults, a schema change is not acknowledged");
-    // The operator skips each invalid message by itself, which takes several commits across sites.
-    const Duration source_timeout = kRecoveryTimeout * (settings_.site_round_trip > 0s ? 3 : 1);
-    if (!run_until([&] { return !source_operator_.is_running(); }, source_timeout)) {
+    if (!run_until([&] { return !source_operator_.is_running(); }, kRecoveryTimeout)) {
       return report_no_progress(
           "after the faults, the source neither catches up nor halts as expected: " +
           source_operator_.get_last_reply());

@@ -17,6 +17,7 @@ struct ScenarioOptions {
   bool has_faults = true;
   std::vector<std::string> fault_kinds;  // Of the FaultInjector. If empty, the seed decides.
   bool has_source_and_restore = false;   // Otherwise the seed decides.
+  std::int64_t replay_threads = 0;       // The setting. By default, one replays so small a graph.
   // Prints the servers' logs with simulated times. Only one such scenario may run at a time.
   bool is_verbose = false;
 };

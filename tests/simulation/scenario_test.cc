@@ -22,6 +22,14 @@ TEST(ScenarioTest, SameSeedGivesSameRunWithSourceAndRestore) {
   }
 }
 
+TEST(ScenarioTest, KeepsPromisesIfReplicasReplayInShards) {
+  for (std::uint64_t seed = 0; seed < 15; ++seed) {
+    const ScenarioResult result =
+        run_scenario({.seed = seed, .replay_threads = static_cast<std::int64_t>(2 + seed % 3)});
+    EXPECT_FALSE(result.violation) << "seed " << seed << ": " << result.violation->description;
+  }
+}
+
 class DefectTest : public testing::TestWithParam<ScenarioOptions> {};
 
 // A failed GRAPH_CHECK in a server is a detection too, so the search runs in a child process.

@@ -24,6 +24,8 @@ class HttpClient::Connection final : private StreamHandler {
     return {};
   }
 
+  const HttpRequest& get_message() const { return message_; }
+
   // An idle connection is readable only if the server has closed it.
   bool is_reusable() const {
     if (!stream_ || failure_ || !unsent_body_.empty() || !parser_->is_done() ||
@@ -139,8 +141,15 @@ Result<HttpResponse> HttpClient::send_request(std::string_view method, std::stri
   if (!endpoint_.token.empty())
     head +=
         fmt::format("Authorization: {} {}\r\n", endpoint_.authorization_scheme, endpoint_.token);
-  head += "\r\n";
+  return send_message(head + "\r\n", body, timeout);
+}
 
+std::optional<std::string_view> HttpClient::find_response_header(std::string_view name) const {
+  return connection_ ? connection_->get_message().find_header(name) : std::nullopt;
+}
+
+Result<HttpResponse> HttpClient::send_message(std::string_view head, std::string_view body,
+                                              Duration timeout) {
   Status status;
   if (!connection_ || !connection_->is_reusable()) {
     connection_ = std::make_unique<Connection>();

@@ -41,6 +41,10 @@ class HttpClient final : public HttpTransport {
 
   Result<HttpResponse> send_request(std::string_view method, std::string_view target,
                                     std::string_view body, Duration timeout) override;
+  // `head` is the request line and all headers, with the empty line that ends them.
+  Result<HttpResponse> send_message(std::string_view head, std::string_view body, Duration timeout);
+  // Of the last response. Valid until the next request.
+  std::optional<std::string_view> find_response_header(std::string_view name) const;
 
  private:
   class Connection;

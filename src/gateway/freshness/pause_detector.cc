@@ -15,8 +15,11 @@ constexpr Duration kMaxRetryDelay = 50ms;
 constexpr Duration kSecondWitnessTimeout = 16ms;
 constexpr Duration kOverloadedRoundTrip = 20ms;
 constexpr Duration kIsolationTimeout = 500ms;
+constexpr Duration kMaxSampleAge = kSampleInterval + kIsolationTimeout;
 // Two clocks drift apart by at most 0.1%, twice the largest rate at which Linux slews one.
 constexpr std::int64_t kDriftDivisor = 1000;
+// Both clocks are truncated to milliseconds.
+constexpr TimestampMs kWallOffsetToleranceMs = 1;
 
 std::string_view get_host(const ServerDescriptor& server) {
   return std::string_view(server.address).substr(0, server.address.rfind(':'));
@@ -138,16 +141,41 @@ void PauseDetector::select_witnesses() {
   absl::erase_if(offsets_, [&](const auto& entry) {
     return std::ranges::find(witnesses_, entry.first) == witnesses_.end();
   });
-  next_sample_time_ = {};
+  next_sample_time_ = shared_clock_end_time_ = {};
+  is_only_server_ = std::ranges::none_of(topology.servers, [&](const ServerDescriptor& server) {
+    return server.id != context_.server_id && (server.is_storage || server.is_gateway);
+  });
   // The new witnesses have not received the rounds that queries wait for.
-  if (requested_round_ > verified_round_) request_round();
+  if (requested_round_ > verified_round_) schedule_round();
 }
 
 bool PauseDetector::are_independent(ServerId first, ServerId second) const {
   return independent_pairs_.contains({first, second});
 }
 
+bool PauseDetector::has_own_clock(ServerId witness) const {
+  const auto entry = offsets_.find(witness);
+  if (entry == offsets_.end()) return false;
+  const ClockOffset& offset = entry->second;
+  // Clones of a virtual machine have equal boot ids, but not equal uptimes.
+  return !offset.boot_id.empty() && offset.boot_id == context_.loop.get_boot_time().boot_id &&
+         offset.lower_bound <= Duration() && offset.upper_bound >= Duration();
+}
+
 std::uint64_t PauseDetector::request_round() {
+  if (context_.loop.get_iteration_time() >= shared_clock_end_time_) {
+    wall_offset_ms_.reset();
+    return schedule_round();
+  }
+  const TimestampMs offset_ms =
+      context_.loop.get_wall_time() - context_.loop.get_time().time_since_epoch() / 1ms;
+  if (wall_offset_ms_ && std::abs(offset_ms - *wall_offset_ms_) <= kWallOffsetToleranceMs)
+    return requested_round_;
+  wall_offset_ms_ = offset_ms;
+  return schedule_round();
+}
+
+std::uint64_t PauseDetector::schedule_round() {
   requested_round_ = sent_round_ + 1;
   if (witnesses_.empty()) return requested_round_;
   pacer_.record_query(context_.loop.get_iteration_time());
@@ -162,7 +190,7 @@ std::uint64_t PauseDetector::request_round() {
 }
 
 bool PauseDetector::has_recent_reply() const {
-  const MonotonicTime min_time = context_.loop.get_time() - kSampleInterval - kIsolationTimeout;
+  const MonotonicTime min_time = context_.loop.get_time() - kMaxSampleAge;
   return std::ranges::any_of(
       offsets_, [&](const auto& entry) { return entry.second.update_time >= min_time; });
 }
@@ -232,7 +260,13 @@ void PauseDetector::retry_round() {
 void PauseDetector::handle_reply(ServerId sender, const UptimeReply& reply) {
   const auto witness = std::ranges::find(witnesses_, sender);
   if (reply.request.requester_id != requester_id_ || witness == witnesses_.end()) return;
-  if (!compare_clocks(sender, reply)) return;
+  const bool is_compared = compare_clocks(sender, reply);
+  const bool is_clock_shared =
+      is_only_server_ &&
+      std::ranges::all_of(witnesses_, [&](ServerId server) { return has_own_clock(server); });
+  shared_clock_end_time_ =
+      is_clock_shared ? context_.loop.get_time() + kMaxSampleAge : MonotonicTime();
+  if (!is_compared) return;
   const std::uint64_t round = reply.request.round;
   std::uint64_t& witness_round = offsets_[sender].answered_round;
   witness_round = std::max(witness_round, round);

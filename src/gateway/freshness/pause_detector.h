@@ -5,7 +5,10 @@
 // lost time to the tracker's ages. An age is proven once two independent witnesses have answered a
 // request that was sent after the query arrived: one of them may have stood still too. While no
 // second one answers, one suffices. Rounds of requests may overlap, and one at a time is watched
-// for a timeout. Threads: the event loop's.
+// for a timeout.
+// A cluster's only server needs no round for a query if all its witnesses read its own kernel's
+// clock. They can only see a shift of the process's time namespace, which the wall clock shows too.
+// Threads: the event loop's.
 #pragma once
 
 #include <absl/container/flat_hash_map.h>
@@ -29,7 +32,7 @@ class PauseDetector {
   // `listener` runs after each change of is_verified or is_isolated, and often during a silence.
   void set_listener(Task listener) { listener_ = std::move(listener); }
 
-  // Returns the number of a round of requests that starts after this call.
+  // Returns the number of a round of requests that covers every pause before this call.
   std::uint64_t request_round();
   // Whether the tracker accounts for every pause before the request of `round`.
   bool is_verified(std::uint64_t round) const {
@@ -53,6 +56,9 @@ class PauseDetector {
 
   void select_witnesses();
   bool are_independent(ServerId first, ServerId second) const;
+  std::uint64_t schedule_round();
+  // Whether `witness` was last seen to read the same clock as this process.
+  bool has_own_clock(ServerId witness) const;
   // Starts the round of the waiting queries if it is due, and otherwise sets its timer.
   void start_round_if_due();
   void watch_last_round();
@@ -78,6 +84,11 @@ class PauseDetector {
   absl::flat_hash_set<std::pair<ServerId, ServerId>> independent_pairs_;
   absl::flat_hash_map<ServerId, ClockOffset> offsets_;
   MonotonicTime next_sample_time_;
+  bool is_only_server_ = false;  // Apart from the sequencers.
+  // Until then, the witnesses count as reading this process's clock.
+  MonotonicTime shared_clock_end_time_;
+  // The wall time minus the monotonic time when requested_round_ was scheduled, for such witnesses.
+  std::optional<TimestampMs> wall_offset_ms_;
 
   std::uint64_t requested_round_ = 0;
   std::uint64_t sent_round_ = 0;

@@ -49,6 +49,73 @@ TEST_F(WitnessSelectionTest, ReplicaOnAnotherHostIsPreferredToSpares) {
   EXPECT_FALSE(is_bounded_query_answered());
 }
 
+// The gateway is also the only storage server. Simulated machines have equal boot ids.
+class OnlyServerTest : public WitnessSelectionTest {
+ protected:
+  static constexpr ServerId kServer = FakeCluster::kGateway;
+
+  OnlyServerTest() {
+    std::erase_if(catalog.topology.servers, [&](const ServerDescriptor& server) {
+      return !server.is_sequencer && server.id != kServer;
+    });
+    std::ranges::find(catalog.topology.servers, kServer, &ServerDescriptor::id)->is_storage = true;
+    for (PartitionPlacement& placement : catalog.topology.partitions)
+      placement.replicas = {kServer};
+  }
+
+  MachineConditions& get_conditions(ServerId id) {
+    return cluster.simulator.get_server(id).conditions;
+  }
+
+  std::int64_t query_age_ms() {
+    Outcome<QueryResponse> outcome;
+    gateway.get_frontend().execute_queries({{{"RETURN 1"}}}, outcome.make_callback(cluster));
+    return get_or_throw(outcome.wait_for_result(cluster)).label.age_ms;
+  }
+
+  // For 100 consecutive queries, after the catalog has been adopted.
+  std::uint64_t count_witness_requests() {
+    EXPECT_TRUE(is_bounded_query_answered());
+    const std::uint64_t initial_count = gateway.get_freshness().get_witness_request_count();
+    for (int index = 0; index < 100; ++index) query_age_ms();
+    return gateway.get_freshness().get_witness_request_count() - initial_count;
+  }
+};
+
+TEST_F(OnlyServerTest, QueriesDoNotAskWitnessesThatReadTheSameClock) {
+  EXPECT_LT(count_witness_requests(), 10U);
+}
+
+TEST_F(OnlyServerTest, OneWitnessWithAnotherUptimeRestoresTheRounds) {
+  get_conditions(catalog.topology.get_sequencers().back()).monotonic_clock_offset += 1s;
+  EXPECT_GE(count_witness_requests(), 100U);
+}
+
+TEST_F(OnlyServerTest, SecondServerRestoresTheRounds) {
+  add_stopped_spare(50);
+  EXPECT_GE(count_witness_requests(), 100U);
+}
+
+TEST_F(OnlyServerTest, StalenessBoundHoldsAfterAShiftOfTheTimeNamespace) {
+  ASSERT_LT(count_witness_requests(), 10U);
+  for (ServerId id(1); id.value <= 3; ++id) cluster.simulator.network.block_link(id, kServer);
+  cluster.get_loop(kServer).pause_tasks();
+  cluster.run_for(200ms);
+  get_conditions(kServer).monotonic_clock_offset -= 200ms;
+  cluster.get_loop(kServer).resume_tasks();
+  Outcome<QueryResponse> outcome;
+  gateway.get_frontend().execute_queries(
+      {{{"RETURN 1"}}, {.timeout = 20ms, .max_staleness = 100ms}}, outcome.make_callback(cluster));
+  EXPECT_FALSE(outcome.wait_for_result(cluster));
+}
+
+TEST_F(OnlyServerTest, SilentWitnessesMakeTheAgeUnknown) {
+  ASSERT_LT(count_witness_requests(), 10U);
+  for (const ServerId id : catalog.topology.get_sequencers()) cluster.get_loop(id).pause_tasks();
+  cluster.run_for(2s);
+  EXPECT_EQ(query_age_ms(), kUnknownAgeMs);
+}
+
 class WitnessRoundTest : public testing::Test {
  protected:
   void set_latency(Duration latency) {

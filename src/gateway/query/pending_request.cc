@@ -94,6 +94,7 @@ Error describe_wait_timeout(const PendingRequest& request, const ClusterView& vi
     return error;
   }
   switch (request.wait_cause) {
+    case EpochOutcome::kSourceHalted:
     case EpochOutcome::kAwaitingFreshness: {
       std::string problem = view.describe_problem();
       if (const auto oldest =

@@ -135,7 +135,12 @@ void QueryCoordinator::begin_synchronization(Request& request, MonotonicTime now
   if (deadline <= now) return;
   request.synchronization_deadline = deadline;
   schedule_expiry(request.synchronization_deadline, now);
-  view_.request_probe();
+  if (std::exchange(is_probe_deferred_, true)) return;
+  // A probe that left before the iteration's later queries would make them wait for a second one.
+  loop_.defer_task([this] {
+    is_probe_deferred_ = false;
+    view_.request_probe();
+  });
 }
 
 bool QueryCoordinator::is_view_behind(const Request& request, MonotonicTime now) const {
@@ -166,10 +171,6 @@ bool QueryCoordinator::try_start_request(std::uint64_t id, Request& request, Mon
     abort_request(id, request, check_restore_allows_query(timeline, request.options).get_error());
     return true;
   }
-  if (choice.outcome == EpochOutcome::kSourceHalted) {
-    abort_request(id, request, make_halted_source_error(request.options, timeline));
-    return true;
-  }
   const std::optional<Epoch> at_epoch = request.options.at_epoch;
   if (choice.outcome == EpochOutcome::kExpired) {
     abort_request(id, request,
@@ -179,9 +180,14 @@ bool QueryCoordinator::try_start_request(std::uint64_t id, Request& request, Mon
     return true;
   }
   const bool is_unknown_epoch = at_epoch && choice.outcome == EpochOutcome::kAwaitingCommit;
-  // Another gateway may have acknowledged the source's creation.
+  // Another gateway may have acknowledged the source's creation, deletion or resumption.
   const bool is_unknown_source = choice.outcome == EpochOutcome::kUnknownSource;
+  const bool is_halted_source = choice.outcome == EpochOutcome::kSourceHalted;
   if (view_.is_synchronized_since(request.receive_time)) {
+    if (is_halted_source) {
+      abort_request(id, request, make_halted_source_error(request.options, timeline));
+      return true;
+    }
     if (is_unknown_source) {
       abort_request(
           id, request,
@@ -197,7 +203,7 @@ bool QueryCoordinator::try_start_request(std::uint64_t id, Request& request, Mon
     return true;
   }
   if (request.state == RequestState::kArrived &&
-      (is_unknown_epoch || is_unknown_source ||
+      (is_unknown_epoch || is_unknown_source || is_halted_source ||
        choice.outcome == EpochOutcome::kAwaitingFreshness)) {
     view_.request_probe();
   }

@@ -90,6 +90,7 @@ class QueryCoordinator {
   std::vector<std::uint64_t> witness_waiting_ids_;  // May include ended requests.
   std::vector<std::uint64_t> waiting_ids_;          // In arrival order; may include ended requests.
   std::uint64_t pass_number_ = 0;
+  bool is_probe_deferred_ = false;
   MonotonicTime next_pass_time_;
 
   // One timer serves all deadlines.

@@ -2,7 +2,6 @@
 
 #include <algorithm>
 
-#include "base/hash.h"
 #include "base/query_isolation.h"
 #include "gateway/query/query_types.h"
 #include "rpc/local_reader.h"
@@ -178,11 +177,8 @@ Result<std::uint64_t> ReadDispatcher::start_read(const ReadParameters& parameter
   read.payload.swap(payload);
   payload.clear();
   ++metrics_.read_count;
-  if (send_attempt(read_id, read, now, local_handler)) {
+  if (send_attempt(read_id, read, now, local_handler))
     send_trial(parameters, read.payload, read.attempts[0].server, now);
-    if (parameters.warms_replicas)
-      send_warming_reads(parameters, read.payload, read.attempts[0].server, now);
-  }
   if (read.is_answered_locally) {
     release_read(read_id, read);
     return std::uint64_t{0};
@@ -210,20 +206,6 @@ void ReadDispatcher::complete_trial(ServerId server, std::uint64_t request_id, M
   if (!SlotPool<Read>::is_unused_id(request_id)) return;
   selector_.complete_trial(server, request_id, hedge_policy_.get_delay(),
                            hedge_policy_.get_delay(/*is_remote=*/true), now);
-}
-
-void ReadDispatcher::send_warming_reads(const ReadParameters& parameters, std::string_view payload,
-                                        ServerId excluded_server, MonotonicTime now) {
-  constexpr std::uint64_t kSampleInterval = 256;
-  // Without the hash, the sample of a repeated batch could always be the same query.
-  if (payload.size() > kMaxTrialBytes ||
-      mix_bits(++warming_candidate_count_) % kSampleInterval != 0)
-    return;
-  for (const ServerId server : selector_.list_healthy_replicas(parameters.partition)) {
-    if (server == excluded_server) continue;
-    context_.messenger.send_message(
-        server, make_request(reads_.generate_unused_id(), parameters, payload, now));
-  }
 }
 
 bool ReadDispatcher::send_attempt(std::uint64_t read_id, Read& read, MonotonicTime now,

@@ -37,8 +37,6 @@ struct ReadParameters {
   MonotonicTime deadline;
   // The read fails once every replica of the partition has been silent for this long.
   Duration max_silence = Duration::max();
-  // The read may use partial aggregates, so the other replicas get a sample of such reads too.
-  bool warms_replicas = false;
   // If set, it is increased by what replicas report, except for the edges that a payload counts.
   StatementUsage* usage = nullptr;
 };
@@ -138,9 +136,6 @@ class ReadDispatcher {
                   ServerId excluded_server, MonotonicTime now);
   // `server` has answered `request_id`, or has begun it as a long read. Ignores all but trials.
   void complete_trial(ServerId server, std::uint64_t request_id, MonotonicTime now);
-  // Sends a copy, whose answer is ignored, to each healthy replica except `excluded_server`.
-  void send_warming_reads(const ReadParameters& parameters, std::string_view payload,
-                          ServerId excluded_server, MonotonicTime now);
   void handle_reply(ServerId sender, ReadReply& reply);
   void handle_tree_reply(Read& read, ReadReply& reply, MonotonicTime now);
   // Completes the read without the branches that are overdue.
@@ -178,7 +173,6 @@ class ReadDispatcher {
   SlotPool<Read> reads_;
   // The ids of all outstanding reads, and of those that ended since the last check.
   std::vector<std::uint64_t> watched_ids_;
-  std::uint64_t warming_candidate_count_ = 0;
   bool is_check_scheduled_ = false;
   MonotonicTime next_check_time_;
   // Every reply that arrived before this time has been read: timers run after I/O.

@@ -24,9 +24,8 @@ class ReadDispatcherTest : public testing::Test, public ReadListener {
   Result<std::uint64_t> start_read(Epoch epoch = Epoch(3)) {
     std::string payload = "rows";
     const MonotonicTime now = context.loop.get_time();
-    return dispatcher.start_read(
-        {.listener = this, .epoch = epoch, .deadline = now + 10s, .warms_replicas = warms_replicas},
-        payload, now);
+    return dispatcher.start_read({.listener = this, .epoch = epoch, .deadline = now + 10s}, payload,
+                                 now);
   }
   void run_reads(int count, Duration interval = 1ms) {
     for (int index = 0; index < count; ++index) {
@@ -57,7 +56,6 @@ class ReadDispatcherTest : public testing::Test, public ReadListener {
   ClusterView& view = follower.get_view();
 
   ReadDispatcher dispatcher{context, settings, view, metrics};
-  bool warms_replicas = false;
   int reply_count = 0;
   int stall_count = 0;
   Duration max_latency{};
@@ -68,17 +66,6 @@ TEST_F(ReadDispatcherTest, StaysOnOneHealthyReplica) {
   run_reads(200);
   EXPECT_EQ(get_read_count(0), 200);
   EXPECT_EQ(get_read_count(1) + get_read_count(2), 0);
-}
-
-TEST_F(ReadDispatcherTest, WarmsTheOtherReplicasWithASampleOfReads) {
-  warms_replicas = true;
-  run_reads(3000);
-  cluster.run_for(10ms);
-  EXPECT_EQ(reply_count, 3000);
-  EXPECT_EQ(get_read_count(0), 3000);
-  EXPECT_EQ(get_read_count(1), get_read_count(2));
-  EXPECT_GE(get_read_count(1), 4);
-  EXPECT_LE(get_read_count(1), 30);
 }
 
 TEST_F(ReadDispatcherTest, HedgesAroundAPausedReplicaAndReturnsToIt) {

@@ -69,15 +69,6 @@ std::optional<ServerId> ReplicaSelector::select_replica(
   return best == nullptr ? std::nullopt : std::optional(best->server);
 }
 
-absl::InlinedVector<ServerId, 3> ReplicaSelector::list_healthy_replicas(
-    PartitionId partition) const {
-  absl::InlinedVector<ServerId, 3> servers;
-  for (const Replica& replica : partitions_[partition.value]) {
-    if (!replica.is_avoided && !replica.is_impaired) servers.push_back(replica.server);
-  }
-  return servers;
-}
-
 bool ReplicaSelector::has_remote_substitute(PartitionId partition, ServerId server) const {
   if (remote_servers_.empty() || is_remote(server)) return false;
   const auto substitute =

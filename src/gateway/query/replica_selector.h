@@ -36,8 +36,6 @@ class ReplicaSelector {
   // The best replica for which `is_eligible` holds.
   std::optional<ServerId> select_replica(PartitionId partition,
                                          absl::FunctionRef<bool(ServerId)> is_eligible) const;
-  // Those that are neither avoided nor impaired.
-  absl::InlinedVector<ServerId, 3> list_healthy_replicas(PartitionId partition) const;
 
   bool has_remote_servers() const { return !remote_servers_.empty(); }
   // Whether `server` is in another site.

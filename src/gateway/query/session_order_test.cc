@@ -96,6 +96,32 @@ TEST(SessionOrderTest, FirstQueryReadsWhatAnotherGatewayMayHaveReported) {
   EXPECT_FALSE(session->needs_synchronization());
 }
 
+TEST(SessionOrderTest, FirstQueriesOfOneIterationShareAProbe) {
+  FakeCluster cluster;
+  SimulatedServer& server = cluster.simulator.get_server(FakeCluster::kGateway);
+  auto& gateway = server.add_role<Gateway>(GatewaySettings());
+  auto& worker = server.add_worker<TestWorker>(gateway.get_shared_state());
+  ASSERT_TRUE(gateway.start());
+  cluster.commit_schema({});
+  cluster.run_for(205ms);
+  int probe_count = 0;
+  cluster.simulator.network.message_filter = [&](ServerId, ServerId, MessageType type,
+                                                 std::string_view payload) {
+    if (type == FreshnessProbe::kType)
+      probe_count += decode_from_string<FreshnessProbe>(payload)->is_periodic.value != true;
+    return true;
+  };
+  std::array<Outcome<QueryResponse>, 5> outcomes;
+  for (Outcome<QueryResponse>& outcome : outcomes) {
+    worker.frontend.execute_queries({{{"RETURN 1"}}, {}, create_client_session()},
+                                    outcome.make_callback(cluster));
+  }
+  for (Outcome<QueryResponse>& outcome : outcomes) EXPECT_TRUE(outcome.wait_for_result(cluster));
+  cluster.run_for(10ms);
+  cluster.simulator.network.message_filter = nullptr;
+  EXPECT_EQ(probe_count, 1);
+}
+
 TEST(SessionOrderTest, FirstQueryIsAnsweredWithoutALeader) {
   FakeCluster cluster;
   Gateway& gateway = cluster.start_gateway();

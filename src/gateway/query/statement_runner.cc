@@ -211,7 +211,6 @@ Result<bool> StatementRunner::start_reads(std::uint64_t id, Run& run, QueryExecu
       .priority = is_expensive ? ReadPriority::kBackground : ReadPriority::kInteractive,
       .deadline = run.task.deadline,
       .max_silence = run.task.max_silence,
-      .warms_replicas = !is_expensive && !run.task.plan->edge_folds.empty(),
       .usage = run.task.usage};
   bool are_replies_due = false;
   bool has_local_reply = false;

@@ -225,31 +225,52 @@ void EdgeBlock::verify_checksum() const {
     abort_on_checksum_mismatch("an edge block");
 }
 
-// Column by column, so that no load has to wait for the preceding, overlapping store.
+// Column by column, so that no load has to wait for the preceding, overlapping store. A field's
+// word must not pass the block's end, where another thread may have an object. So the last rows are
+// encoded in a buffer.
 void EdgeBlock::encode_rows(const RowBuffer& rows, std::size_t begin) {
-  const std::size_t end = begin + row_count_;
   const std::size_t row_size = row_size_;
+  if (row_size == 0) return;
   const std::size_t neighbor_size = neighbor_size_;
+  const std::size_t end = begin + row_count_;
+  const std::size_t buffered_count = std::min<std::size_t>(
+      row_count_, row_size >= sizeof(std::uint64_t) ? 1 : sizeof(std::uint64_t));
+  const std::size_t buffered_begin = end - buffered_count;
+  EncodedRow buffer;
+  char* const first_buffered_row = reinterpret_cast<char*>(buffer.words_.data());
   char* const first_row = get_row_address(0);
   std::memset(first_row, 0, row_count_ * row_size);
-  const auto& low_values = rows.get_column(kNeighborLowColumn).values;
-  const auto& high_values = rows.get_column(kNeighborHighColumn).values;
-  for (std::size_t index = begin; neighbor_size != 0 && index < end; ++index) {
-    write_neighbor(first_row + (index - begin) * row_size, neighbor_size, low_values[index],
-                   high_values[index]);
+  std::memset(first_buffered_row, 0, buffered_count * row_size + sizeof(std::uint64_t));
+  const auto visit_rows = [=](auto visitor) {
+    char* row = first_row;
+    for (std::size_t index = begin; index < buffered_begin; ++index, row += row_size)
+      visitor(row, index);
+    row = first_buffered_row;
+    for (std::size_t index = buffered_begin; index < end; ++index, row += row_size)
+      visitor(row, index);
+  };
+  if (neighbor_size != 0) {
+    const auto& low_values = rows.get_column(kNeighborLowColumn).values;
+    const auto& high_values = rows.get_column(kNeighborHighColumn).values;
+    visit_rows([&](char* row, std::size_t index) {
+      write_neighbor(row, neighbor_size, low_values[index], high_values[index]);
+    });
   }
   visit_descriptors([&](std::size_t column, const Column descriptor) {
     if (descriptor.width == 0 && descriptor.null_mode != kSomeNulls) return;
     const RowBuffer::Column& cells = rows.get_column(column);
-    char* row = first_row;
     if (descriptor.null_mode == kNoNulls) {
-      for (std::size_t index = begin; index < end; ++index, row += row_size)
+      visit_rows([&cells, descriptor](char* row, std::size_t index) {
         descriptor.write_cell(row, Cell::make_value(cells.values[index]));
+      });
     } else {
-      for (std::size_t index = begin; index < end; ++index, row += row_size)
+      visit_rows([&cells, descriptor](char* row, std::size_t index) {
         descriptor.write_cell(row, {cells.values[index], cells.null_flags[index]});
+      });
     }
   });
+  std::memcpy(get_row_address(buffered_begin - begin), first_buffered_row,
+              buffered_count * row_size);
 }
 
 inline void EdgeBlock::write_neighbor(char* row, std::size_t size, std::int64_t low,

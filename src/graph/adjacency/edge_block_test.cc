@@ -1,6 +1,7 @@
 #include "graph/adjacency/edge_block.h"
 
 #include <gtest/gtest.h>
+#include <sys/mman.h>
 
 #include <cmath>
 
@@ -49,6 +50,28 @@ class EdgeBlockTest : public testing::Test {
 
   Arena arena_;
 };
+
+// Even storing unchanged bytes could undo another thread's write to the next object.
+TEST_F(EdgeBlockTest, EncodingStoresNothingPastBlock) {
+#ifdef __SANITIZE_ADDRESS__
+  GTEST_SKIP() << "every allocation has its own padding";
+#endif
+  std::vector<EdgeRow> rows;
+  rows.reserve(16);
+  for (std::int64_t index = 0; index < 16; ++index)
+    rows.push_back(make_row({index, 1, 0}, {}, Cell::make_value(index)));
+  constexpr std::size_t kBlockBytes = 64;
+  EdgeBlock* block = nullptr;
+  do {
+    block = create_block(rows);
+    ASSERT_EQ(block->get_size(), kBlockBytes);
+  } while ((reinterpret_cast<std::uintptr_t>(block) + kBlockBytes) % kPageBytes != 0);
+  char* next_page = reinterpret_cast<char*>(block) + kBlockBytes;
+  EdgeBlock::free_block(block, arena_);
+  ASSERT_EQ(mprotect(next_page, kPageBytes, PROT_READ), 0);
+  EXPECT_EQ(create_block(rows), block);
+  ASSERT_EQ(mprotect(next_page, kPageBytes, PROT_READ | PROT_WRITE), 0);
+}
 
 TEST_F(EdgeBlockTest, OmitsDescriptorsOfWideNeighborsAndAbsentIds) {
   EXPECT_EQ(create_block({make_row({0, kWideLow, 0xffff'ffff})})->get_size(), kHeaderBytes + 12);

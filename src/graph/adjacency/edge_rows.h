@@ -13,6 +13,11 @@ struct EdgeRows {
   static constexpr std::size_t kMaxOldRowCount = 32;
   static constexpr std::size_t kMaxRowCount = kMaxBlockRowCount + kMaxOldRowCount;
 
+  // An aggregate initialization would first clear all of the object.
+  EdgeRows(const RowLayout& row_layout, LabelId label, const EdgeBlock& source_block,
+           const RowSelection& selected_rows)
+      : layout(row_layout), neighbor_label(label), block(source_block), selection(selected_rows) {}
+
   std::size_t get_row_count() const { return selection.count + old_rows.size(); }
   EdgeRowView get_row(std::size_t index) const {
     if (index < selection.count) return {&layout, neighbor_label, &block, selection.indexes[index]};

@@ -359,7 +359,7 @@ bool EdgeScanner::scan_block(const EdgeBlock& block, const EdgeKey& end_key, Edg
 
 bool EdgeScanner::try_visit_block(const EdgeBlock& block, const EdgeKeyRange& range,
                                   const RowSelection& selection, WorkBudget& budget) const {
-  EdgeRows rows{layout_, scan_.list.neighbor_label, block, selection};
+  EdgeRows rows(layout_, scan_.list.neighbor_label, block, selection);
   if (block.undo.head >= state_.end) {
     EdgeChanges changes;
     EdgeKeyRange collected = range;

@@ -111,16 +111,6 @@ void evacuate_branches(EdgeTree& root, const EdgeKey& key, Arena& arena) {
   }
 }
 
-void prefetch_children(const EdgeBranch& branch) {
-  prefetch_bytes(branch.children.data(), branch.children.size() * sizeof(EdgeBranch::Child));
-}
-
-EdgeTree prefetch_child(EdgeBranch& branch, const EdgeKey& key) {
-  const std::size_t index = branch.find_child(key);
-  prefetch_bytes(branch.get_ranges(index).data(), branch.get_ranges(index).size_bytes());
-  return branch.children[index].tree;
-}
-
 void EdgeTreeEditor::seek_block(const EdgeKey& key) {
   path_.clear();
   slot_ = &root_;

@@ -36,7 +36,7 @@ class EdgeTree {
   EdgeTree() = default;
   explicit EdgeTree(EdgeBlock* block)
       : bits_(reinterpret_cast<std::uintptr_t>(block) |
-              std::min(block->get_size(), kMaxPrefetchBytes) << kSizeShift) {}
+              std::min(block->get_size() + kWordBytes, kMaxPrefetchBytes) << kSizeShift) {}
   explicit EdgeTree(EdgeBranch* branch) : bits_(reinterpret_cast<std::uintptr_t>(branch) | 1) {}
 
   bool is_null() const { return bits_ == 0; }
@@ -52,15 +52,18 @@ class EdgeTree {
   }
   EdgeBranch* get_branch() const { return reinterpret_cast<EdgeBranch*>(bits_ - 1); }
   const void* get_address() const { return reinterpret_cast<const void*>(bits_ & kAddressMask); }
-  // Prefetches a branch's header, or up to `max_size` bytes of a block. Reads neither.
+  // A branch's header, or up to `max_size` bytes of a block. Reads neither.
+  MemoryRange get_root_range(std::size_t max_size = kMaxPrefetchBytes) const {
+    return {get_address(), is_branch() ? kBranchBytes : std::min(bits_ >> kSizeShift, max_size)};
+  }
   void prefetch_root(std::size_t max_size = kMaxPrefetchBytes) const {
-    prefetch_bytes(get_address(),
-                   is_branch() ? kBranchBytes : std::min(bits_ >> kSizeShift, max_size));
+    prefetch_range(get_root_range(max_size));
   }
 
   static constexpr std::size_t kBranchBytes = 80;
 
  private:
+  static constexpr std::size_t kWordBytes = 8;  // A field is loaded with the bytes after it.
   static constexpr int kSizeShift = 48;
   static constexpr std::uintptr_t kAddressMask = (std::uintptr_t{1} << kSizeShift) - 1;
   static constexpr std::size_t kMaxPrefetchBytes = 4096;
@@ -88,10 +91,6 @@ BlockSearchResult find_last_block(EdgeTree tree, const EdgeKey& begin, const Edg
 
 // Moves the branches on the path to `key` that Arena::must_move selects.
 void evacuate_branches(EdgeTree& root, const EdgeKey& key, Arena& arena);
-
-void prefetch_children(const EdgeBranch& branch);
-// Returns the child to which `key` leads, and prefetches its ranges.
-EdgeTree prefetch_child(EdgeBranch& branch, const EdgeKey& key);
 
 struct RowWrite {
   std::size_t index = 0;

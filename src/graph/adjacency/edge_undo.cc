@@ -110,24 +110,27 @@ bool EdgeUndoReader::has_old_row() const { return (flags_ & kHasRow) != 0; }
 bool EdgeUndoReader::read_old_row(EdgeRow& row, UndoPosition& death) {
   if (!has_old_row()) return false;
   death = (flags_ & kHasDeath) != 0 ? reader_.read_fixed<UndoPosition>() : kNever;
-  reset_row(key_, kInsertEpochColumn, row);
+  // Assigning a cell takes a third of the time of appending one.
+  constexpr std::size_t kUsualColumnCount = 16;
+  reset_row(key_, std::max(row.size(), kUsualColumnCount), row);
+  std::size_t column = kInsertEpochColumn;
   for (std::uint8_t tag = reader_.read_byte(); tag != kEndTag; tag = reader_.read_byte()) {
+    if (column == row.size()) row.emplace_back();
+    Cell& cell = row[column++];
     if (tag >= kZeroTag) {
-      row.push_back(Cell::make_value(tag - kZeroTag));
+      cell = Cell::make_value(tag - kZeroTag);
     } else if (tag == kKeyTimeTag) {
-      row.push_back(Cell::make_value(key_.time));
+      cell = Cell::make_value(key_.time);
     } else if (tag == kFixedTag) {
-      row.push_back(Cell::make_value(reader_.read_fixed<std::int64_t>()));
-    } else if (tag == kNullTag) {
-      row.emplace_back();
+      cell = Cell::make_value(reader_.read_fixed<std::int64_t>());
     } else if (tag == kVarintTag) {
-      row.push_back(Cell::make_value(reader_.read_signed_varint()));
-    } else {
-      const char* address = reader_.get_remaining().data();
-      row.push_back(Cell::make_value(reinterpret_cast<std::int64_t>(address)));
+      cell = Cell::make_value(reader_.read_signed_varint());
+    } else if (tag == kTextTag) {
+      cell = Cell::make_value(reinterpret_cast<std::int64_t>(reader_.get_remaining().data()));
       reader_.read_raw(reader_.read_fixed<std::uint32_t>());
     }
   }
+  row.resize(column);
   return true;
 }
 

@@ -4,6 +4,7 @@
 
 #include "graph/adjacency/edge_scanner.h"
 #include "graph/adjacency/edge_undo.h"
+#include "graph/memory/prefetch_queue.h"
 
 namespace epochgraph::graph_internal {
 namespace {
@@ -31,6 +32,7 @@ EdgeWriter::RowLookup::RowLookup(Store& store, const NodeRecord& node, Adjacency
       key(sought),
       editor(list.tree, store.arena, store.log) {
   if (list.tree.is_null() || !find_row(sought)) return;
+  thread_prefetch_queue.issue_chunk();
   const EdgeBlock& block = *editor.get_block();
   row.resize(layout.get_column_count());
   block.decode_row(index, row);
@@ -41,6 +43,7 @@ EdgeWriter::RowLookup::RowLookup(Store& store, const NodeRecord& node, Adjacency
 bool EdgeWriter::RowLookup::seek_row(const EdgeKey& sought) {
   key = sought;
   editor.seek_block(key);
+  thread_prefetch_queue.issue_chunk();
   const EdgeBlock& block = *editor.get_block();
   index = block.find_lower_bound(key);
   return block.has_key_at(index, key);
@@ -54,6 +57,7 @@ bool EdgeWriter::RowLookup::find_row(const EdgeKey& sought) {
   }
   // Without an index, either the list is one block or no key has a time.
   editor.seek_block({sought.id, sought.neighbor_low, sought.neighbor_high});
+  thread_prefetch_queue.issue_chunk();
   const EdgeBlock& block = *editor.get_block();
   if (const std::optional<std::size_t> found = block.find_row(sought)) {
     index = *found;
@@ -104,7 +108,9 @@ bool EdgeWriter::merge_row(const NodeRecord& node, AdjacencyList& list, const Ed
     row[column] = has_hashes ? coder.encode_property(column, value, text_hashes[index], replaced)
                              : coder.encode_property(column, value, replaced);
   }
+  thread_prefetch_queue.issue_chunk();
   write_row(list, lookup, merged_row_);
+  thread_prefetch_queue.issue_chunk();
   return is_live;
 }
 
@@ -136,6 +142,7 @@ void EdgeWriter::write_row(AdjacencyList& list, RowLookup& lookup, std::span<Cel
   EdgeHistoryEditor history(store_.log, store_.edge_undo_index, lookup.list_id);
   const bool was_branched = list.tree.is_branch();
   if (was_branched) index_row(list, lookup, row);
+  thread_prefetch_queue.issue_chunk();
   lookup.editor.write_row(
       {lookup.index, is_insert, is_new_id, key.has_time() ? layout.time_column : 0,
        store_.widening_allowance.get()},
@@ -197,9 +204,11 @@ bool EdgeWriter::delete_row(const NodeRecord& node, AdjacencyList& list, const E
   EdgeBlock& block = *lookup.editor.get_block();
   const UndoChain undo = append_undo(block.undo, lookup.list_id, lookup.key, row, lookup.death);
   block.undo = undo;
+  thread_prefetch_queue.issue_chunk();
   const auto index = static_cast<std::uint8_t>(lookup.index);
   record_removals(node, list, block, {&index, 1});
   detach_rows(node, list, lookup.editor, {&index, 1});
+  thread_prefetch_queue.issue_chunk();
   for (const std::size_t column : layout.text_columns)
     release_text(layout, column, row[column], undo);
   return lookup.is_live(timestamp);

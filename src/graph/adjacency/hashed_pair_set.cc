@@ -85,7 +85,8 @@ EdgeKey HashedPairSet::sweep_block(const EdgeKey& position, bool is_obsolete) {
     return is_sparse && try_remove_slot() ? position : kMaxEdgeKey;
   }
   constexpr std::size_t kPrefetchDistance = 8;
-  slots_[std::min(index + kPrefetchDistance, slots_.size() - 1)].prefetch_entries();
+  prefetch_range(
+      slots_[std::min(index + kPrefetchDistance, slots_.size() - 1)].get_entries_range());
   EdgeKey next = slots_[index].sweep_block(
       {position.id, position.neighbor_low, position.neighbor_high}, is_obsolete, storage_);
   if (next == kMaxEdgeKey) return make_first_key(position.time + 1);

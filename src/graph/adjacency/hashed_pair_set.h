@@ -32,10 +32,9 @@ class HashedPairSet {
   const PairSlot& find_slot(std::int64_t code) const { return slots_[find_slot_index(code)]; }
   // Overlaps the cache misses of the lookups of `codes`.
   void prefetch_slots(std::span<const std::int64_t> codes) const {
-    for (const std::int64_t code : codes) prefetch_directory(code);
-    for (const std::int64_t code : codes) find_slot(code).prefetch_entries();
+    for (const std::int64_t code : codes) prefetch_bytes(&find_slot(code), 1);
+    for (const std::int64_t code : codes) prefetch_range(find_slot(code).get_entries_range());
   }
-  void prefetch_directory(std::int64_t code) const { prefetch_bytes(&find_slot(code), 1); }
 
   // Requires an empty set. `entries` are ordered by code and value.
   void load_entries(std::span<const Entry> entries);

@@ -195,10 +195,11 @@ const RowLayout& ListIndex::get_row_layout() const {
 
 // A read at an epoch that the removals do not cover scans the list, which is cheap for a short one.
 std::size_t ListIndex::get_max_removal_count() const {
-  constexpr std::size_t kMinCount = 16;
+  // The fragments of split nodes have a NeighborState, and change far more often than others.
+  const std::size_t min_count = neighbor_state_ ? 16 : 2;
   constexpr std::size_t kRowsPerRemoval = 128;
   return row_count_ < get_long_list_length(get_row_layout())
-             ? kMinCount + row_count_ / kRowsPerRemoval
+             ? min_count + row_count_ / kRowsPerRemoval
              : RemovalLog<RemovedKey>::kMaxKeptCount;
 }
 

@@ -65,7 +65,7 @@ class ListIndex {
   bool has_id_entry(const EdgeKey& key) const;
   const HashedPairSet& get_id_index() const { return by_id_; }
   const HashedPairSet& get_neighbor_index() const { return by_neighbor_; }
-  void prefetch_removal_log() const { removals_.prefetch_end(); }
+  MemoryRange get_removal_log_range() const { return removals_.get_end_range(); }
   const NodeKey& get_node() const { return node_; }
   const AdjacencyKey& get_list_key() const { return list_key_; }
   const WindowIndex* get_window_index() const { return by_time_.get(); }

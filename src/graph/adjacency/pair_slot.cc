@@ -142,6 +142,18 @@ std::optional<std::int64_t> PairSlot::guess_value(std::int64_t code) const {
   return entry.code == code ? std::optional(entry.value) : std::nullopt;
 }
 
+std::optional<std::int64_t> PairSlot::guess_last_value(std::int64_t code,
+                                                       std::int64_t excluded_value) const {
+  if (!is_packed()) return std::nullopt;
+  const PackedPairs& array = *get_unverified_array();
+  for (std::size_t index = array.find_lower_bound({code + 1, kMinCell}); index-- > 0;) {
+    const Entry entry = array.get_entry(index);
+    if (entry.code != code) break;
+    if (entry.value != excluded_value) return entry.value;
+  }
+  return std::nullopt;
+}
+
 EdgeKey PairSlot::sweep_block(const EdgeKey& position, bool is_obsolete, const Storage& storage) {
   if (is_packed()) {
     const Arena::DerivedScope scope(*storage.arena);

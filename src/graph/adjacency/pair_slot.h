@@ -40,12 +40,15 @@ class PairSlot {
   EdgeKey sweep_block(const EdgeKey& position, bool is_obsolete, const Storage& storage);
 
   // Reads nothing but the slot itself.
-  void prefetch_entries() const {
-    if (!is_packed()) return get_tree().prefetch_root();
-    prefetch_bytes(get_unverified_array(), bits_ >> kSizeShift);
+  MemoryRange get_entries_range() const {
+    if (!is_packed()) return get_tree().get_root_range();
+    return {get_unverified_array(), bits_ >> kSizeShift};
   }
   // The least value of `code`, or nullopt. Only a hint for prefetching: it verifies no checksum.
   std::optional<std::int64_t> guess_value(std::int64_t code) const;
+  // The same for the greatest value other than `excluded_value`.
+  std::optional<std::int64_t> guess_last_value(std::int64_t code,
+                                               std::int64_t excluded_value) const;
 
  private:
   // An EdgeTree never has this bit. The top bits then hold the array's size.

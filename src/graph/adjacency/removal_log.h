@@ -33,7 +33,9 @@ class RemovalLog {
     return later;
   }
 
-  void prefetch_end() const { prefetch_bytes(removals_.data() + removals_.size(), 1); }
+  MemoryRange get_end_range() const {
+    return {removals_.data() + removals_.size(), sizeof(Removal)};
+  }
   void append_entry(const Entry& entry, UndoLog& log, std::size_t max_kept_count = kMaxKeptCount) {
     if (removals_.size() == removals_.capacity()) trim_entries(log, max_kept_count);
     removals_.push_back({log.advance_clock(), entry});

@@ -12,6 +12,8 @@ constexpr WorkBudget kRecordCost = 50;
 constexpr std::size_t kPropertyListBytesPerUnit = 8;
 constexpr std::uint64_t kMinCountedRowCount = 4096;
 constexpr int kSampleBits = 4;
+// About 10 microseconds. Each admission of readers waits until they leave.
+constexpr std::size_t kRecordsPerAdmission = 5;
 
 // Deletes the edges of the types that store.catalog drops, and those that have expired under
 // `previous` at `timestamp` but might not under the new TTL.
@@ -28,6 +30,10 @@ void add_range_tombstones(Store& store, const Catalog& previous, TimestampMs tim
     if (live_filter)
       store.tombstones.ranges.add_tombstone(id, *live_filter, store.log.advance_clock());
   }
+}
+
+void admit_readers(SharedLatch* latch) {
+  if (latch != nullptr) latch->admit_readers();
 }
 
 // Calls `visitor(index, dictionary)` for each string update of the edge `record`.
@@ -105,29 +111,23 @@ std::size_t Applier::count_step_record_bytes(WorkBudget budget) const {
 bool Applier::apply_step(WorkBudget budget, SharedLatch* latch) {
   if (!next_) return true;
   // The partitions of one thread share it, so that it stays in the cache.
-  thread_local std::array<DecodedRecord, kWindowSize> window_storage;
-  const std::span window(window_storage);
+  thread_local std::array<DecodedRecord, kGroupSize> group_storage;
+  const std::span decoded_records(group_storage);
   if (!store_.replicated.apply_step(budget)) return false;
   if (stale_row_remover_ && !stale_row_remover_->run_step(budget)) return false;
   stale_row_remover_.reset();
   budget_ = std::max<WorkBudget>(budget, 1);
-  std::size_t decoded_count = 0;
   std::size_t applied_count = 0;
-  do {
-    for (std::size_t index = applied_count; index < decoded_count; ++index) {
-      advance_prefetches(window[index % kWindowSize]);
-    }
-    const std::size_t decoded_end =
-        std::min(decoded_count + kGroupSize, applied_count + kWindowSize);
-    while (decoded_count < decoded_end && budget_ > 0 && !records_.is_at_end()) {
-      decode_next_record(window[decoded_count++ % kWindowSize]);
-    }
-    const std::size_t applied_end = std::min(applied_count + kGroupSize, decoded_count);
-    while (applied_count < applied_end && window[applied_count % kWindowSize].is_prefetched) {
-      apply_record(window[applied_count++ % kWindowSize]);
-    }
-    if (latch != nullptr) latch->admit_readers();
-  } while (applied_count < decoded_count || (budget_ > 0 && !records_.is_at_end()));
+  PrefetchBatch batch;
+  while (budget_ > 0 && !records_.is_at_end()) {
+    std::size_t count = 0;
+    while (count < kGroupSize && budget_ > 0 && !records_.is_at_end())
+      decode_next_record(decoded_records[count++], batch);
+    prefetch_group(decoded_records.first(count), batch);
+    admit_readers(latch);
+    apply_group(decoded_records.first(count), latch);
+    applied_count += count;
+  }
   record_count_ += applied_count;
   if (!records_.is_at_end()) return false;
   if (applied_count > 0) store_.request_sweep();
@@ -155,27 +155,32 @@ inline bool Applier::suppress_upsert(DecodedRecord& decoded) {
   // Before the delete, the edge would have created its other endpoint too.
   decoded.node = is_from_suppressed ? to : from;
   if (is_from_suppressed != is_to_suppressed && !record.is_conditional &&
-      store_.is_owner(decoded.node)) {
+      is_applied_here(decoded.node)) {
     decoded.created_endpoint = is_from_suppressed ? &record.target : &record.node;
   }
   return true;
 }
 
-void Applier::decode_next_record(DecodedRecord& decoded) {
+void Applier::decode_next_record(DecodedRecord& decoded, PrefetchBatch& batch) {
   const Record& record = decoded.record;
   const std::string_view bytes = records_.read_string();
   charge_work(budget_, kRecordCost + 2 * compute_byte_cost(bytes.size()));  // Copied and hashed.
   decoded.half_count = 0;
   decoded.created_endpoint = nullptr;
-  decoded.is_prefetched = decoded.must_prefetch_dictionary_entries = false;
   decoded.target_count = 0;
-  const auto add_target = [&](const PrefetchTarget& target) {
-    advance_prefetch(decoded.targets[decoded.target_count++] = target);
+  if (!decoded.text_hashes.empty()) decoded.text_hashes.resize(0);
+  const auto add_target = [&](NodeRole role, const NodeKey& key) -> PrefetchTarget& {
+    PrefetchTarget& target = decoded.targets[decoded.target_count++];
+    target.start_lookup(store_.get_table(role, key.label), key, batch);
+    return target;
   };
   const auto add_node_targets = [&] {
     const NodeKey& key = decoded.node;
-    if (record.operation == Operation::kDeleteNode) store_.tombstones.prefetch_insertion(key);
-    if (store_.is_owner(key)) add_target({&store_.get_table(NodeRole::kOwned, key.label), key});
+    if (record.operation == Operation::kDeleteNode) {
+      batch.add_range(store_.tombstones.get_filter_range(key));
+      batch.add_range(store_.tombstones.get_insertion_range(key));
+    }
+    if (store_.is_owner(key)) add_target(NodeRole::kOwned, key);
   };
   if (is_keyed_delete(bytes)) {
     const std::optional<NodeKey> key = decode_keyed_delete(bytes);
@@ -211,51 +216,80 @@ void Applier::decode_next_record(DecodedRecord& decoded) {
           direction == EdgeDirection::kOutgoing ? &record.node : &record.target;
       return;
     }
-    const HalfEdge& half =
-        decoded.halves[decoded.half_count++] = {node,
-                                                neighbor,
-                                                {record.edge_type, direction, neighbor.label},
-                                                EdgeKey::make_key(edge_id, neighbor),
-                                                has_splits && store_.hubs.has_fragment(neighbor)};
-    store_.tombstones.prefetch_filter(neighbor);
-    add_target({&store_.get_table(NodeRole::kOwned, node.label), node, half.list,
-                add_record_time(half.key, record, store_.layouts[record.edge_type.value]),
-                is_removal});
+    // Field by field: the copy of a temporary would load what several narrow stores have written.
+    HalfEdge& half = decoded.halves[decoded.half_count++];
+    half.node = node;
+    half.neighbor = neighbor;
+    half.list = {record.edge_type, direction, neighbor.label};
+    half.key = EdgeKey::make_key(edge_id, neighbor);
+    half.is_mirrored = has_splits && shard_.count == 1 && store_.hubs.has_fragment(neighbor);
+    batch.add_range(store_.tombstones.get_filter_range(neighbor));
+    const RowLayout& layout = store_.layouts[record.edge_type.value];
+    add_target(NodeRole::kOwned, node)
+        .select_edge({record.edge_type, direction, neighbor.label},
+                     add_record_time(EdgeKey::make_key(edge_id, neighbor), record, layout),
+                     is_removal);
     if (!half.is_mirrored) return;
-    add_target({&store_.get_table(NodeRole::kFragment, neighbor.label), neighbor,
-                get_opposite_list(node, half.list), EdgeKey::make_key(edge_id, node), is_removal});
+    add_target(NodeRole::kFragment, neighbor)
+        .select_edge(get_opposite_list(node, half.list),
+                     add_record_time(EdgeKey::make_key(edge_id, node), record, layout), is_removal);
   };
-  if (store_.is_owner(from)) add_half(from, EdgeDirection::kOutgoing, to);
-  if (store_.is_owner(to)) add_half(to, EdgeDirection::kIncoming, from);
-  hash_strings(decoded);
+  if (is_applied_here(from)) add_half(from, EdgeDirection::kOutgoing, to);
+  if (is_applied_here(to)) add_half(to, EdgeDirection::kIncoming, from);
+  hash_strings(decoded, batch);
   if (has_splits && store_.is_placed_here(catalog, from, to)) {
     store_.hubs.count_update(from);
     store_.hubs.count_update(to);
   }
 }
 
-void Applier::hash_strings(DecodedRecord& decoded) const {
+void Applier::hash_strings(DecodedRecord& decoded, PrefetchBatch& batch) const {
   const std::span<const PropertyUpdate> updates = decoded.record.properties;
-  if (!decoded.text_hashes.empty()) decoded.text_hashes.resize(0);
   visit_strings(store_, decoded.record, [&](std::size_t index, const StringDictionary& dictionary) {
-    if (!std::exchange(decoded.must_prefetch_dictionary_entries, true))
-      decoded.text_hashes.resize(updates.size());
-    dictionary.prefetch_bucket(decoded.text_hashes[index] = hash_string(updates[index].value.text));
+    if (decoded.text_hashes.empty()) decoded.text_hashes.resize(updates.size());
+    decoded.text_hashes[index] = hash_string(updates[index].value.text);
+    batch.add_range(dictionary.get_bucket_range(decoded.text_hashes[index]));
   });
 }
 
-inline void Applier::advance_prefetches(DecodedRecord& decoded) const {
-  if (std::exchange(decoded.is_prefetched, true)) return;
-  if (std::exchange(decoded.must_prefetch_dictionary_entries, false)) {
-    visit_strings(store_, decoded.record,
-                  [&](std::size_t index, const StringDictionary& dictionary) {
-                    dictionary.prefetch_first_entry(decoded.text_hashes[index]);
-                  });
+void Applier::prefetch_group(std::span<DecodedRecord> group, PrefetchBatch& batch) const {
+  batch.issue_prefetches();
+  std::array<PrefetchTarget*, kGroupSize * DecodedRecord::kMaxTargetCount> targets;
+  std::size_t target_count = 0;
+  for (DecodedRecord& decoded : group) {
+    for (PrefetchTarget& target : std::span(decoded.targets).first(decoded.target_count))
+      targets[target_count++] = &target;
   }
-  for (PrefetchTarget& target : std::span(decoded.targets).first(decoded.target_count)) {
-    if (target.stage == PrefetchTarget::Stage::kDone) continue;
-    advance_prefetch(target);
-    decoded.is_prefetched = false;
+  for (int round = 0; target_count > 0; ++round) {
+    for (PrefetchTarget* target : std::span(targets).first(std::exchange(target_count, 0))) {
+      targets[target_count] = target;
+      target_count += target->advance_lookup(batch) ? 1 : 0;
+    }
+    for (const DecodedRecord& decoded : group.first(round == 0 ? group.size() : 0)) {
+      if (decoded.text_hashes.empty()) continue;
+      visit_strings(store_, decoded.record,
+                    [&](std::size_t index, const StringDictionary& dictionary) {
+                      batch.add_range(dictionary.get_first_entry_range(decoded.text_hashes[index]));
+                    });
+    }
+    batch.issue_prefetches();
+  }
+}
+
+// The blocks of a record are prefetched while the last but one before it is applied.
+void Applier::apply_group(std::span<const DecodedRecord> group, SharedLatch* latch) {
+  constexpr std::size_t kDistance = 2;
+  PrefetchQueue& queue = thread_prefetch_queue;
+  for (std::size_t index = 0; index < group.size() + kDistance; ++index) {
+    queue.issue_all_chunks();
+    if (index < group.size()) {
+      for (const PrefetchTarget& target :
+           std::span(group[index].targets).first(group[index].target_count))
+        target.queue_blocks(queue);
+    }
+    if (index < kDistance) continue;
+    apply_record(group[index - kDistance]);
+    if ((index - kDistance + 1) % kRecordsPerAdmission == 0) admit_readers(latch);
   }
 }
 

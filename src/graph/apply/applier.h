@@ -15,6 +15,7 @@
 #include <vector>
 
 #include "graph/adjacency/edge_writer.h"
+#include "graph/apply/node_shard.h"
 #include "graph/apply/prefetcher.h"
 #include "graph/apply/suppression_filter.h"
 #include "graph/hubs/stale_row_remover.h"
@@ -27,11 +28,14 @@ namespace epochgraph::graph_internal {
 
 class Applier {
  public:
-  explicit Applier(Store& store) : store_(store), edge_writer_(store), node_writer_(store) {}
+  // With one of several shards, `store` has only the nodes of `shard`, and no fragments. The
+  // records then have no upsert_node of another shard.
+  explicit Applier(Store& store, NodeShard shard = {})
+      : store_(store), shard_(shard), edge_writer_(store), node_writer_(store) {}
 
   void begin_epoch(Epoch epoch, TimestampMs timestamp, CatalogPtr catalog, std::string_view records,
                    std::string_view replicated_records);
-  // Between groups of records, it admits the readers of `latch`, unless that is null.
+  // Every few records, it admits the readers of `latch`, unless that is null.
   bool apply_step(WorkBudget budget, SharedLatch* latch = nullptr);
 
   // The size of the records that apply_step(budget) would decode, or more.
@@ -44,10 +48,8 @@ class Applier {
   std::vector<HubCandidate> take_hub_candidates();
 
  private:
-  // Each round of a step decodes one group of records, advances the prefetches of the decoded
-  // ones, and applies up to one group, so cache misses overlap with the work on earlier records.
-  static constexpr std::size_t kGroupSize = 4;
-  static constexpr std::size_t kWindowSize = 32;
+  // A step decodes this many records, follows the links to their rows together, and applies them.
+  static constexpr std::size_t kGroupSize = 20;
 
   // The half of an edge that is listed under the owned node `node`.
   struct HalfEdge {
@@ -63,6 +65,8 @@ class Applier {
     std::uint64_t degree = 0;  // At the last counted update, when the record was in the CPU cache.
   };
   struct DecodedRecord {
+    static constexpr std::size_t kMaxTargetCount = 4;  // Each half may have a mirror.
+
     Record record;  // Of a keyed delete, only the operation is set.
     NodeKey node;
     // The owned endpoint of an upsert_edge that is suppressed or stored elsewhere; `node` is then
@@ -73,20 +77,22 @@ class Applier {
     std::array<HalfEdge, 2> halves;
     // Empty unless an edge record has a string: then the hash_string of each such update.
     absl::InlinedVector<std::uint64_t, 16> text_hashes;
-    bool is_prefetched = false;
-    bool must_prefetch_dictionary_entries = false;
     std::size_t target_count = 0;
-    std::array<PrefetchTarget, 4> targets;  // Each half may have a mirror.
+    std::array<PrefetchTarget, kMaxTargetCount> targets;
   };
 
+  bool is_applied_here(const NodeKey& key) const {
+    return store_.is_owner(key) && shard_.contains_node(key);
+  }
   // Derives the members that describe the schema from store_.catalog.
   void read_schema();
-  void decode_next_record(DecodedRecord& decoded);
+  void decode_next_record(DecodedRecord& decoded, PrefetchBatch& batch);
   // If the decoded upsert is suppressed, reduces it to its remaining effect and returns true.
   bool suppress_upsert(DecodedRecord& decoded);
   // Sets DecodedRecord::text_hashes, and starts to prefetch from the dictionaries.
-  void hash_strings(DecodedRecord& decoded) const;
-  void advance_prefetches(DecodedRecord& decoded) const;
+  void hash_strings(DecodedRecord& decoded, PrefetchBatch& batch) const;
+  void prefetch_group(std::span<DecodedRecord> group, PrefetchBatch& batch) const;
+  void apply_group(std::span<const DecodedRecord> group, SharedLatch* latch);
   void apply_record(const DecodedRecord& decoded);
   void upsert_owned_node(const Record& record, const NodeKey& key);
   void upsert_half(const DecodedRecord& decoded, const HalfEdge& half);
@@ -101,6 +107,7 @@ class Applier {
   void add_row_to_digest(RowSpan row, EdgeTypeId edge_type, bool skips_dropped);
 
   Store& store_;
+  const NodeShard shard_;
   EdgeWriter edge_writer_;
   NodeWriter node_writer_;
   PropertyMerger merger_;

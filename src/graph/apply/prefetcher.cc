@@ -5,110 +5,119 @@
 namespace epochgraph::graph_internal {
 namespace {
 
-using Stage = PrefetchTarget::Stage;
-
 // In a scan, the hardware prefetcher takes over after this much.
 constexpr std::size_t kMaxScanPrefetchBytes = 1024;
 
-// Calls `visitor(set, code)` for each hash index that a write of the target's edge may use.
-template <typename Visitor>
-void visit_indexes(const PrefetchTarget& target, Visitor visitor) {
-  visitor(target.index->get_id_index(), ListIndex::make_id_entry(target.edge).code);
-  // An upsert without a time is most often an update, which leaves the other index unchanged.
-  if (!target.is_removal && !target.edge.has_time()) return;
-  if (target.index->get_neighbor_state() != nullptr)
-    visitor(target.index->get_neighbor_index(), ListIndex::make_neighbor_entry(target.edge).code);
-}
-
-// Called once the block of the id index is in the cache.
-void find_edge_time(PrefetchTarget& target) {
-  const std::int64_t code = ListIndex::make_id_entry(target.edge).code;
-  target.edge.time =
-      target.index->get_id_index().find_slot(code).guess_value(code).value_or(kNoTime);
+MemoryRange get_children_range(const EdgeBranch& branch) {
+  return {branch.children.data(), branch.children.size() * sizeof(EdgeBranch::Child)};
 }
 
 }  // namespace
 
-void TreeDescent::start_descent(EdgeTree tree, bool is_removal) {
-  tree.prefetch_root();
+inline void TreeDescent::start_descent(EdgeTree tree, Access access, PrefetchBatch& batch) {
   branch = tree.is_branch() ? tree.get_branch() : nullptr;
   has_children = false;
+  if (branch != nullptr) return batch.add_range(tree.get_root_range());
+  if (tree.is_null()) return;
+  batch.add_ends(block = tree.get_root_range());
   // An insert may move the block.
-  if (branch == nullptr && !is_removal) Arena::prefetch_slab(tree.get_address());
+  if (access == Access::kWrite) batch.add_range(Arena::get_slab_header_range(block.address));
 }
 
-bool TreeDescent::advance_descent(const EdgeKey& key, bool is_removal) {
-  if (branch == nullptr) return false;
-  if (std::exchange(has_children, true)) {
-    // A removal leaves the ranges unchanged.
-    start_descent(
-        is_removal ? branch->children[branch->find_child(key)].tree : prefetch_child(*branch, key),
-        is_removal);
-  } else {
-    prefetch_children(*branch);
+void TreeDescent::advance_descent(const EdgeKey& key, Access access, PrefetchBatch& batch) {
+  if (!std::exchange(has_children, true)) return batch.add_range(get_children_range(*branch));
+  const std::size_t index = branch->find_child(key);
+  if (access == Access::kWrite)
+    batch.add_range({branch->get_ranges(index).data(), branch->get_ranges(index).size_bytes()});
+  start_descent(branch->children[index].tree, access, batch);
+}
+
+// An upsert without a time is most often an update, which leaves that index unchanged.
+inline bool PrefetchTarget::uses_neighbor_index() const {
+  return index_->get_neighbor_state() != nullptr && (is_removal_ || edge_.has_time());
+}
+
+template <typename Visitor>
+void PrefetchTarget::visit_indexes(Visitor visitor) const {
+  visitor(index_->get_id_index(), ListIndex::make_id_entry(edge_).code);
+  if (uses_neighbor_index())
+    visitor(index_->get_neighbor_index(), ListIndex::make_neighbor_entry(edge_).code);
+}
+
+void PrefetchTarget::find_edge_times() {
+  const bool changes_neighbors = uses_neighbor_index();
+  if (!edge_.has_time()) {
+    const std::int64_t code = ListIndex::make_id_entry(edge_).code;
+    edge_.time = index_->get_id_index().find_slot(code).guess_value(code).value_or(kNoTime);
   }
-  return true;
+  if (!changes_neighbors) return;
+  const std::int64_t code = ListIndex::make_neighbor_entry(edge_).code;
+  const PairSlot& slot = index_->get_neighbor_index().find_slot(code);
+  neighbor_time_ = slot.guess_last_value(code, edge_.time).value_or(kNoTime);
+  if (neighbor_time_ == kNoTime) return;
+  neighbor_descent_.branch = list_descent_.branch;
+  neighbor_descent_.has_children = true;
 }
 
-void advance_prefetch(PrefetchTarget& target) {
-  switch (target.stage) {
-    case Stage::kDirectory:
-      target.table->prefetch_directory(target.node);
-      target.stage = Stage::kSlot;
-      return;
+bool PrefetchTarget::advance_lookup(PrefetchBatch& batch) {
+  switch (stage_) {
     case Stage::kSlot:
-      target.table->prefetch_slot(target.node);
-      target.stage = Stage::kRecord;
-      return;
+      batch.add_range(table_->get_slot_range(node_));
+      stage_ = Stage::kRecord;
+      return true;
     case Stage::kRecord:
-      target.table->prefetch_record(target.node);
-      target.stage = target.list ? Stage::kRoot : Stage::kDone;
-      return;
+      batch.add_range(table_->get_record_range(node_));
+      stage_ = Stage::kRoot;
+      return has_list_;
     case Stage::kRoot: {
-      const NodeRecord* record = target.table->find_record(target.node);
-      const AdjacencyList* list = record != nullptr ? record->find_list(*target.list) : nullptr;
-      target.list_descent.start_descent(list != nullptr ? list->tree : EdgeTree(),
-                                        target.is_removal);
-      target.stage = target.list_descent.branch != nullptr ? Stage::kListIndex : Stage::kDone;
-      return;
+      const NodeRecord* record = table_->find_record(node_);
+      const AdjacencyList* list = record != nullptr ? record->find_list(list_) : nullptr;
+      list_descent_.start_descent(list != nullptr ? list->tree : EdgeTree(), get_access(), batch);
+      stage_ = Stage::kListIndex;
+      return list_descent_.branch != nullptr;
     }
     case Stage::kListIndex:
-      target.index = target.list_descent.branch->list_index;
-      target.stage = target.index != nullptr ? Stage::kIndexDirectories : Stage::kTree;
-      if (target.index != nullptr) prefetch_bytes(target.index, sizeof(ListIndex));
-      target.list_descent.advance_descent(target.edge, target.is_removal);
-      return;
+      index_ = list_descent_.branch->list_index;
+      neighbor_descent_.branch = nullptr;
+      stage_ = index_ != nullptr ? Stage::kIndexDirectories : Stage::kTree;
+      if (index_ != nullptr) batch.add_range({index_, sizeof(ListIndex)});
+      list_descent_.advance_descent(edge_, get_access(), batch);
+      return true;
     case Stage::kIndexDirectories:
-      visit_indexes(target, [](const HashedPairSet& set, std::int64_t code) {
-        set.prefetch_directory(code);
+      visit_indexes([&](const HashedPairSet& set, std::int64_t code) {
+        batch.add_range({&set.find_slot(code), 1});
       });
-      if (const NeighborState* neighbors = target.index->get_neighbor_state())
-        prefetch_bytes(neighbors, sizeof(NeighborState));
-      target.stage = Stage::kIndexBlocks;
-      return;
-    case Stage::kIndexBlocks:
-      visit_indexes(target, [](const HashedPairSet& set, std::int64_t code) {
-        set.find_slot(code).prefetch_entries();
+      if (const NeighborState* neighbors = index_->get_neighbor_state())
+        batch.add_range({neighbors, sizeof(NeighborState)});
+      stage_ = Stage::kIndexSlots;
+      return true;
+    case Stage::kIndexSlots:
+      visit_indexes([&](const HashedPairSet& set, std::int64_t code) {
+        batch.add_range(set.find_slot(code).get_entries_range());
       });
-      if (target.is_removal) target.index->prefetch_removal_log();
-      target.stage = target.edge.has_time() ? Stage::kTree : Stage::kEdgeTime;
-      return;
-    case Stage::kEdgeTime:
-      find_edge_time(target);
+      if (is_removal_) batch.add_range(index_->get_removal_log_range());
+      stage_ = Stage::kEdgeTimes;
+      return true;
+    case Stage::kEdgeTimes:
+      find_edge_times();
+      stage_ = Stage::kTree;
       [[fallthrough]];
     case Stage::kTree:
-      target.list_descent.advance_descent(target.edge, target.is_removal);
-      target.stage = target.list_descent.branch != nullptr ? Stage::kTree : Stage::kDone;
-      return;
-    case Stage::kDone:
-      return;
+      if (list_descent_.branch != nullptr)
+        list_descent_.advance_descent(edge_, get_access(), batch);
+      if (neighbor_descent_.branch != nullptr) {
+        neighbor_descent_.advance_descent(make_first_key(neighbor_time_),
+                                          TreeDescent::Access::kRead, batch);
+      }
+      return list_descent_.branch != nullptr || neighbor_descent_.branch != nullptr;
   }
+  return false;
 }
 
 void prefetch_scans(std::span<const ScanTarget> targets) {
-  for (const ScanTarget& target : targets) target.table->prefetch_directory(target.key->node);
-  for (const ScanTarget& target : targets) target.table->prefetch_slot(target.key->node);
-  for (const ScanTarget& target : targets) target.table->prefetch_record(target.key->node);
+  for (const auto& [table, key] : targets) prefetch_range(table->get_directory_range(key->node));
+  for (const auto& [table, key] : targets) prefetch_range(table->get_slot_range(key->node));
+  for (const auto& [table, key] : targets) prefetch_range(table->get_record_range(key->node));
 
   absl::InlinedVector<std::pair<const EdgeBranch*, bool>, 16> branches;
   for (const auto& [table, key] : targets) {
@@ -119,7 +128,7 @@ void prefetch_scans(std::span<const ScanTarget> targets) {
     if (list->tree.is_branch()) branches.emplace_back(list->tree.get_branch(), key->has_filters);
   }
   for (const auto& [branch, has_filters] : branches) {
-    prefetch_children(*branch);
+    prefetch_range(get_children_range(*branch));
     if (!has_filters) continue;
     prefetch_bytes(branch->ranges.data(),
                    std::min(branch->ranges.size() * sizeof(CellRange), kMaxScanPrefetchBytes));

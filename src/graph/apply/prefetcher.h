@@ -6,6 +6,7 @@
 #include <optional>
 #include <span>
 
+#include "graph/memory/prefetch_queue.h"
 #include "graph/snapshot.h"
 #include "graph/store.h"
 
@@ -13,44 +14,83 @@ namespace epochgraph::graph_internal {
 
 // The way from the root of an EdgeTree to the block of one key.
 struct TreeDescent {
-  void start_descent(EdgeTree tree, bool is_removal);
-  // Prefetches the next link. Returns false if there is none.
-  bool advance_descent(const EdgeKey& key, bool is_removal);
+  enum class Access : std::uint8_t { kRead, kWrite };
 
-  EdgeBranch* branch = nullptr;
-  bool has_children = false;  // The children of `branch` have been prefetched.
+  void start_descent(EdgeTree tree, Access access, PrefetchBatch& batch);
+  // Adds the next link to `batch`. Requires `branch`.
+  void advance_descent(const EdgeKey& key, Access access, PrefetchBatch& batch);
+
+  EdgeBranch* branch = nullptr;  // Null at the end.
+  bool has_children = false;     // The children of `branch` have been prefetched.
+  MemoryRange block;             // The result, of which only the ends have been prefetched.
 };
 
-// The node, and the edge in it, that a record will change.
-// It refers to no node record or block, so it stays valid while records are applied.
-// Maintenance invalidates it, because it frees branches and list indexes.
-struct PrefetchTarget {
-  // What the next advance_prefetch prefetches.
+// The node, and the edge in it, that a record will change. Any update invalidates it, except for
+// the ranges of its blocks, which are only hints.
+class PrefetchTarget {
+ public:
+  // Starts with the record of `node`, and no list.
+  void start_lookup(const NodeTable& table, const NodeKey& node, PrefetchBatch& batch) {
+    table_ = &table;
+    node_ = node;
+    has_list_ = false;
+    stage_ = Stage::kSlot;
+    list_descent_.block.size = neighbor_descent_.block.size = 0;
+    batch.add_range(table.get_directory_range(node));
+  }
+  // Called after start_lookup. The list's index may supply the time of `edge`.
+  void select_edge(const AdjacencyKey& list, const EdgeKey& edge, bool is_removal) {
+    has_list_ = true;
+    list_ = list;
+    edge_ = edge;
+    is_removal_ = is_removal;
+  }
+  // Reads what the previous call added to `batch`, and adds the next link. Returns false if that
+  // is the last one.
+  bool advance_lookup(PrefetchBatch& batch);
+  // Called after the last link.
+  void queue_blocks(PrefetchQueue& queue) const {
+    queue.push_range(list_descent_.block);
+    queue.push_range(neighbor_descent_.block);
+  }
+
+ private:
+  // What the next advance_lookup adds.
   enum class Stage : std::uint8_t {
-    kDirectory,
     kSlot,
     kRecord,
     kRoot,
     kListIndex,
     kIndexDirectories,
-    kIndexBlocks,
-    kEdgeTime,
-    kTree,
-    kDone
+    kIndexSlots,
+    kEdgeTimes,
+    kTree
   };
 
-  const NodeTable* table = nullptr;
-  NodeKey node;
-  std::optional<AdjacencyKey> list;
-  EdgeKey edge;  // Selects the block of `list`. The list's index may supply its time.
-  bool is_removal = false;
-  Stage stage = Stage::kDirectory;
-  const ListIndex* index = nullptr;
-  TreeDescent list_descent;
-};
+  // A removal leaves the ranges of branches unchanged, and rarely moves its block.
+  TreeDescent::Access get_access() const {
+    return is_removal_ ? TreeDescent::Access::kRead : TreeDescent::Access::kWrite;
+  }
+  // Calls `visitor(set, code)` for each hash index that a write of the edge may use.
+  template <typename Visitor>
+  void visit_indexes(Visitor visitor) const;
+  bool uses_neighbor_index() const;
+  // Called once the slots of the indexes are in the cache.
+  void find_edge_times();
 
-// Reads what the previous call prefetched, and prefetches the next link.
-void advance_prefetch(PrefetchTarget& target);
+  const NodeTable* table_ = nullptr;
+  NodeKey node_;
+  AdjacencyKey list_;
+  EdgeKey edge_;
+  bool has_list_ = false;
+  bool is_removal_ = false;
+  Stage stage_ = Stage::kSlot;
+  const ListIndex* index_ = nullptr;
+  TreeDescent list_descent_;
+  // To the newest other row of the edge's neighbor; see ListIndex::find_newest_time.
+  TreeDescent neighbor_descent_;
+  std::int64_t neighbor_time_ = kNoTime;
+};
 
 struct ScanTarget {
   const NodeTable* table;

@@ -25,6 +25,8 @@ class NodeLoader {
   void append_block(EdgeBlock* block) { list_loader_.append_block(block); }
   // Completes the last node.
   void end_node();
+  // Adds a complete node that is in no table.
+  void add_node(NodeRole role, NodeRecord* record) { complete_nodes_.push_back({role, record}); }
   // Moves the complete nodes into the tables and indexes of `target`.
   void insert_nodes(Store& target, const CheckpointLoader::Options& options);
 

@@ -32,13 +32,13 @@ class CountStep {
   }
 
  private:
-  // A shorter list is scanned in about 0.1 ms, and a window would take more memory than it saves.
+  // A shorter list is scanned in about 0.1 ms, which is not worth the memory of a window.
   WorkBudget get_long_list_length() const {
     const std::size_t block_row_count = get_max_row_count(read_.get_layout().get_column_count());
-    return static_cast<WorkBudget>(block_row_count * block_row_count);
+    return static_cast<WorkBudget>(block_row_count * block_row_count / 4);
   }
   // Several times the cost of moving a window.
-  WorkBudget get_min_saved_work() const { return get_long_list_length() / 8; }
+  WorkBudget get_min_saved_work() const { return get_long_list_length() / 2; }
 
   bool can_have_window() const {
     return (std::cmp_greater_equal(+read_.list.row_count, get_long_list_length()) ||

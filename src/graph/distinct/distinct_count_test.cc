@@ -346,6 +346,30 @@ TEST_F(DistinctCountTest, WorkFollowsTheChangesAndNotTheWindow) {
   }
 }
 
+// The list starts without a RepeatIndex, and the multiset with one shard.
+TEST_F(DistinctCountTest, WindowOfAMediumListStaysExactWhileItGrows) {
+  create_hub(5000);
+  const std::array<Feature, 2> features{{{.max_age_ms = 140'000}, {.property = kAmount}}};
+  for (const Feature& feature : features) {
+    EXPECT_EQ(run_read(feature, epoch_).count.source, Source::kScan);
+    run_read(feature, epoch_);
+    const Read read = run_read(feature, epoch_);
+    EXPECT_EQ(read.count.source, Source::kSlidingWindow);
+    EXPECT_LT(read.work, 200);
+  }
+  for (std::int64_t number = 5000; number < 24'000; ++number) {
+    write_edge(Operation::kUpsertEdge, number, number,
+               {{kAt, Scalar::make_timestamp(timestamp_)},
+                {kAmount, Scalar::make_float(static_cast<double>(number))}});
+    if (number % 500 != 0) continue;
+    delete_node(kNeighborLabel, draw_below(1000));
+    commit_epoch(10);
+    run_read(features[0], epoch_);
+    for (const Epoch epoch : {epoch_, epoch_ - 1})
+      EXPECT_EQ(run_read(features[1], epoch).count.source, Source::kSlidingWindow);
+  }
+}
+
 TEST_F(DistinctCountTest, SubtractsStringsThatTheirDeleteFrees) {
   // The dictionary is full after 4,095 strings.
   create_partitions(EdgeIds::kWide, 0, 1);

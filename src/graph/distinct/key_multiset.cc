@@ -8,6 +8,7 @@ namespace epochgraph::graph_internal {
 namespace {
 
 constexpr int kShardBits = 8;
+constexpr std::size_t kMaxUnshardedKeyCount = 20'000;
 constexpr std::size_t kPrefetchDistance = 16;
 constexpr std::size_t kMaxPendingCount = 1 << 15;
 constexpr WorkBudget kHashedKeysPerWorkUnit = 2;
@@ -15,8 +16,6 @@ constexpr WorkBudget kHashedKeysPerWorkUnit = 2;
 std::uint64_t hash_key(const DistinctKey& key) {
   return mix_bits(key.low + key.high * kGoldenRatioBits);
 }
-
-std::size_t get_shard_index(std::uint64_t hash) { return hash >> (64 - kShardBits); }
 
 // Left by the thread's last DistinctCounter. New ones would be copied as they grow, and fault in
 // their pages.
@@ -50,9 +49,20 @@ void KeyMultiset::Shard::double_slots() {
   }
 }
 
-void KeyMultiset::create_shards() {
-  shards_.resize(1 << kShardBits);
+inline std::size_t KeyMultiset::get_shard_index(std::uint64_t hash) const {
+  return shards_.size() == 1 ? 0 : hash >> (64 - kShardBits);
+}
+
+void KeyMultiset::ensure_shards(std::size_t key_count) {
+  const bool is_large = distinct_count_ + key_count > kMaxUnshardedKeyCount;
+  if (shards_.size() > (is_large ? 1 : 0)) return;
+  const std::vector<Shard> old_shards =
+      std::exchange(shards_, std::vector<Shard>(is_large ? 1 << kShardBits : 1));
   slot_count_ = shards_.size() * shards_[0].slots.size();
+  distinct_count_ = 0;
+  for (const Shard& shard : old_shards) {
+    for (const Slot& slot : shard.slots) change_count(slot.key, slot.count);
+  }
 }
 
 std::int64_t KeyMultiset::get_count(const DistinctKey& key) const {
@@ -64,7 +74,7 @@ std::int64_t KeyMultiset::get_count(const DistinctKey& key) const {
 
 void KeyMultiset::change_count(const DistinctKey& key, std::int64_t difference) {
   if (difference == 0) return;
-  if (shards_.empty()) create_shards();
+  if (shards_.size() <= 1) ensure_shards(0);
   const std::uint64_t hash = hash_key(key);
   Shard& shard = shards_[get_shard_index(hash)];
   const std::size_t index = shard.find_slot(key, hash);
@@ -84,7 +94,7 @@ void KeyMultiset::change_count(const DistinctKey& key, std::int64_t difference) 
 
 void KeyMultiset::change_counts(std::span<const DistinctKey> keys, std::int64_t difference) {
   if (keys.empty()) return;
-  if (shards_.empty()) create_shards();
+  ensure_shards(difference > 0 ? keys.size() : 0);
   for (std::size_t index = 0; index < keys.size() + kPrefetchDistance; ++index) {
     if (index < keys.size()) {
       const std::uint64_t hash = hash_key(keys[index]);

@@ -1,4 +1,5 @@
-// The number of rows of each DistinctKey. It has many hash tables, so that no rehash takes long.
+// The number of rows of each DistinctKey. A large one has many hash tables, so that no rehash
+// takes long.
 #pragma once
 
 #include <span>
@@ -39,9 +40,11 @@ class KeyMultiset {
     std::size_t key_count = 0;
   };
 
-  void create_shards();
+  std::size_t get_shard_index(std::uint64_t hash) const;
+  // Creates or divides the only shard, if it is unfit for `key_count` further keys.
+  void ensure_shards(std::size_t key_count);
 
-  std::vector<Shard> shards_;  // Empty before the first update.
+  std::vector<Shard> shards_;  // None before the first update, and one while the keys are few.
   std::size_t distinct_count_ = 0;
   std::size_t slot_count_ = 0;
 };

@@ -88,6 +88,7 @@ auto SlidingWindow::count_keys(const Request& request, WorkBudget& budget, std::
     multiset_.change_counts(request.excluded_keys, -1);
     result = multiset_.get_distinct_count();
     multiset_.change_counts(request.excluded_keys, 1);
+    warming_schedule_.record_read(read.store, read.list);
   }
   update_byte_count();
   if (get_byte_count() > initial_byte_count) {
@@ -203,6 +204,7 @@ auto SlidingWindow::replay_changes(const DistinctRead& read, WorkBudget& budget)
   EdgeRow row;
   partials.log.visit_changes({begin}, is_forward ? target.end : end, [&](const RowChange& change) {
     charge_work(budget, 1);
+    warming_schedule_.count_change();
     if (change.id.key.has_time() && !current_->window.contains(change.id.key.time)) return true;
     charge_work(budget, kDecodeCost + compute_byte_cost(change.encoded_row.size()));
     change.decode_row(row);

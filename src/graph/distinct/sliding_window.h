@@ -10,6 +10,7 @@
 
 #include "graph/distinct/key_multiset.h"
 #include "graph/distinct/window_shape.h"
+#include "graph/partials/warming_schedule.h"
 
 namespace epochgraph::graph_internal {
 
@@ -80,6 +81,7 @@ class SlidingWindow {
   std::mutex mutex_;
   bool is_moving_ = false;  // Stays set after an exception, which may leave any state behind.
   KeyMultiset multiset_;
+  WarmingSchedule warming_schedule_;
   std::set<std::uint16_t> dependencies_;  // See EdgeCondition::dependencies.
   std::optional<Version> current_;
   std::vector<PendingScan> pending_scans_;

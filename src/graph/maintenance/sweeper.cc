@@ -107,7 +107,7 @@ void Sweeper::finish_sweep() {
 // A partition that is being written would soon need its empty slabs again.
 std::size_t Sweeper::get_reserve_bytes() const {
   const bool is_idle = store_.first_sweep_request == kNever;
-  return store_.arena.get_used_bytes() / (is_idle ? 1024 : 16);
+  return store_.arena.get_used_bytes() / (is_idle ? 1024 : 64);
 }
 
 bool Sweeper::sweep_node(NodeRole role, const NodeKey& key, WorkBudget& budget) {

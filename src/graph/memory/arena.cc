@@ -10,6 +10,7 @@
 #include <utility>
 
 #include "base/check.h"
+#include "graph/memory/arena_cache.h"
 
 namespace epochgraph::graph_internal {
 namespace {
@@ -67,6 +68,8 @@ struct alignas(kSlabHeaderBytes) Arena::Slab {
   bool is_evacuating;  // The slab is in no list.
 };
 
+Arena::Arena() = default;
+
 Arena::~Arena() {
   for (void* address : large_allocations_) std::free(address);
 }
@@ -82,8 +85,8 @@ Arena::Slab& Arena::get_slab(void* address) {
   return *reinterpret_cast<Slab*>(compute_slab_header_address(address));
 }
 
-void Arena::prefetch_slab(const void* address) {
-  prefetch_bytes(reinterpret_cast<const void*>(compute_slab_header_address(address)), 1);
+MemoryRange Arena::get_slab_header_range(const void* address) {
+  return {reinterpret_cast<const void*>(compute_slab_header_address(address)), 1};
 }
 
 void Arena::link_slab(SizeClass& size_class, Slab& slab) {
@@ -133,6 +136,8 @@ void Arena::add_slab(SizeClass& size_class, std::size_t object_size) {
 void* Arena::allocate_bytes(std::size_t size) {
   size = get_capacity(size);
   used_bytes_ += size;
+  if (cache_) [[unlikely]]
+    return cache_->allocate_bytes(size);
   if (size > kMaxSlabObjectBytes) {
     void* address = std::malloc(size + kPaddingBytes);
     GRAPH_CHECK(address != nullptr, "malloc of {} bytes failed", size);
@@ -146,7 +151,6 @@ void* Arena::allocate_bytes(std::size_t size) {
   void* address = slab.free_objects;
   if (address != nullptr) {
     std::memcpy(&slab.free_objects, address, sizeof(void*));
-    __builtin_prefetch(slab.free_objects, 1);
   } else {
     address = slab.untouched;
     slab.untouched += size;
@@ -159,6 +163,8 @@ void* Arena::allocate_bytes(std::size_t size) {
 void Arena::free_bytes(void* address, std::size_t size) {
   size = get_capacity(size);
   used_bytes_ -= size;
+  if (cache_) [[unlikely]]
+    return cache_->free_bytes(address, size);
   if (size > kMaxSlabObjectBytes) {
     large_allocations_.erase(address);
     large_bytes_ -= size;
@@ -299,7 +305,24 @@ void Arena::absorb_arena(std::shared_ptr<Arena> other) {
   derived_bytes_ += other->derived_bytes_;
   other->size_classes_ = {};
   other->owner_ = this;
+  for (std::shared_ptr<Arena>& absorbed : std::exchange(other->absorbed_arenas_, {})) {
+    absorbed->owner_ = this;
+    absorbed_arenas_.push_back(std::move(absorbed));
+  }
   absorbed_arenas_.push_back(std::move(other));
+}
+
+void Arena::begin_borrowing(Arena& lender) {
+  GRAPH_CHECK(regions_.empty() && used_bytes_ == 0, "a borrower has {} bytes", used_bytes_);
+  owner_ = &lender;
+  cache_ = std::make_unique<ArenaCache>(lender, lender.mutex_);
+}
+
+void Arena::end_borrowing() {
+  cache_.reset();
+  used_bytes_ = 0;
+  const std::scoped_lock lock(owner_->mutex_);
+  owner_->derived_bytes_ += std::exchange(derived_bytes_, 0);
 }
 
 std::size_t Arena::get_fragmented_bytes() const {

@@ -1,7 +1,7 @@
 // The allocator of one partition: size classes in slabs, in regions that use huge pages. Unlike
 // malloc it has no per-object header, frees everything at once, and supports compaction.
-// Every allocation is 8-byte aligned and followed by 8 accessible bytes, for unaligned word
-// access.
+// Every allocation is 8-byte aligned and followed by 8 readable bytes, for unaligned word loads.
+// Another thread may own those bytes, so no store may touch them.
 #pragma once
 
 #include <absl/container/btree_set.h>
@@ -12,21 +12,16 @@
 #include <cstdint>
 #include <memory>
 #include <memory_resource>
+#include <mutex>
 #include <vector>
 
 #include "graph/memory/memory_region.h"
+#include "graph/memory/prefetch.h"
 #include "graph/scan.h"
 
 namespace epochgraph::graph_internal {
 
-inline void prefetch_bytes(const void* address, std::size_t size) {
-  const auto first = reinterpret_cast<std::uintptr_t>(address);
-  for (std::uintptr_t line = first & ~std::uintptr_t{63}; line < first + size; line += 64) {
-    __builtin_prefetch(reinterpret_cast<const void*>(line));
-  }
-  // Otherwise g++ finds that a function which only prefetches has no effect, and drops its calls.
-  asm volatile("");
-}
+class ArenaCache;
 
 class Arena final : public std::pmr::memory_resource {
  public:
@@ -44,7 +39,7 @@ class Arena final : public std::pmr::memory_resource {
     const std::size_t primary_bytes_;
   };
 
-  Arena() = default;
+  Arena();
   ~Arena() override;
   Arena(const Arena&) = delete;
   Arena& operator=(const Arena&) = delete;
@@ -52,8 +47,8 @@ class Arena final : public std::pmr::memory_resource {
   // Two sizes with equal capacity are interchangeable in every call.
   static std::size_t get_capacity(std::size_t size);
 
-  // Prefetches what free_bytes updates. `address` may be invalid.
-  static void prefetch_slab(const void* address);
+  // What free_bytes updates. `address` may be invalid.
+  static MemoryRange get_slab_header_range(const void* address);
   void* allocate_bytes(std::size_t size);
   void free_bytes(void* address, std::size_t size);
   // Returns an allocation of `new_size` with the same leading bytes; `address` if it fits exactly.
@@ -82,6 +77,13 @@ class Arena final : public std::pmr::memory_resource {
   // resource of its containers, which it forwards to this arena. Neither is evacuating.
   void absorb_arena(std::shared_ptr<Arena> other);
 
+  // Until end_borrowing, this arena, which has no memory, allocates from `lender` and can free its
+  // allocations. Each borrower may have a thread of its own, while nothing else uses `lender`. The
+  // used bytes of a borrower are its growth, modulo 2^64. It stays the memory resource of its
+  // containers, so it must be absorbed with `lender`.
+  void begin_borrowing(Arena& lender);
+  void end_borrowing();
+
   std::size_t get_used_bytes() const { return used_bytes_; }
   // The used bytes that no checkpoint holds: those of pmr containers, and of a DerivedScope.
   std::size_t get_derived_bytes() const { return derived_bytes_; }
@@ -99,10 +101,12 @@ class Arena final : public std::pmr::memory_resource {
   static constexpr std::size_t kSizeClassCount = 96;
 
   void* do_allocate(std::size_t size, std::size_t) override {
+    const std::scoped_lock lock(owner_->mutex_);
     owner_->derived_bytes_ += size;
     return owner_->allocate_bytes(size);
   }
   void do_deallocate(void* address, std::size_t size, std::size_t) override {
+    const std::scoped_lock lock(owner_->mutex_);
     owner_->derived_bytes_ -= size;
     owner_->free_bytes(address, size);
   }
@@ -131,7 +135,9 @@ class Arena final : public std::pmr::memory_resource {
   std::size_t large_bytes_ = 0;
   std::size_t used_bytes_ = 0;
   std::size_t derived_bytes_ = 0;
-  Arena* owner_ = this;  // Or the arena that has absorbed this one.
+  std::unique_ptr<ArenaCache> cache_;  // Present while borrowing.
+  std::mutex mutex_;                   // Serializes the borrowers.
+  Arena* owner_ = this;                // Or the arena that has absorbed this one, or lent to it.
   std::vector<std::shared_ptr<Arena>> absorbed_arenas_;
 };
 

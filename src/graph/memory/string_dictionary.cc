@@ -9,6 +9,7 @@ namespace {
 // Bounds the cost of a new string if every entry is in use.
 constexpr std::size_t kReuseProbeCount = 4;
 constexpr std::size_t kMinBucketsPerEntry = 4;
+constexpr std::uint64_t kBorrowedReferenceCount = std::uint64_t{1} << 62;
 
 }  // namespace
 
@@ -38,6 +39,7 @@ StringDictionary::Code StringDictionary::find_or_add_code(std::string_view text,
 }
 
 StringDictionary::Code StringDictionary::allocate_code() {
+  if (is_borrowed_) return kNoCode;
   for (std::size_t count = std::min(kReuseProbeCount, entries_.size()); count > 0; --count) {
     if (reuse_index_ == entries_.size()) reuse_index_ = 0;
     const Entry& entry = entries_[reuse_index_++];
@@ -91,6 +93,19 @@ bool StringDictionary::load_text(Code code, std::string_view text) {
                         find_code(text) == kNoCode;
   if (is_valid) assign_text(code, text, hash_string(text));
   return is_valid;
+}
+
+void StringDictionary::borrow_codes(const StringDictionary& lender) {
+  entries_ = lender.entries_;
+  buckets_ = lender.buckets_;
+  for (Entry& entry : entries_) entry.reference_count = kBorrowedReferenceCount;
+  is_borrowed_ = true;
+}
+
+void StringDictionary::return_codes(StringDictionary& lender) {
+  for (Entry& entry : entries_) entry.reference_count -= kBorrowedReferenceCount;
+  lender.merge_references(*this);
+  *this = StringDictionary(*log_);
 }
 
 bool StringDictionary::is_complete() const {

@@ -28,12 +28,13 @@ class StringDictionary {
 
   Code find_code(std::string_view text) const { return find_code(text, hash_string(text)); }
   // `hash` is the hash_string of the text in all of these.
-  // Prefetch the first and the second cache line that find_code reads.
-  void prefetch_bucket(std::uint64_t hash) const {
-    if (!buckets_.empty()) prefetch_bytes(&get_bucket(hash), 1);
+  // The first and the second cache line that find_code reads. The second call reads the first.
+  MemoryRange get_bucket_range(std::uint64_t hash) const {
+    return buckets_.empty() ? MemoryRange() : MemoryRange{&get_bucket(hash), 1};
   }
-  void prefetch_first_entry(std::uint64_t hash) const {
-    if (!buckets_.empty() && get_bucket(hash) != kNoCode) prefetch_entry(get_bucket(hash));
+  MemoryRange get_first_entry_range(std::uint64_t hash) const {
+    if (buckets_.empty() || get_bucket(hash) == kNoCode) return {};
+    return {&entries_[get_bucket(hash) - 1], 1};
   }
   void prefetch_entry(Code code) const { prefetch_bytes(entries_.data() + (code - 1), 1); }
   // Adds no reference. Returns kNoCode if `text` is too long or no code is available.
@@ -78,6 +79,12 @@ class StringDictionary {
   // True if every code with references has a string.
   bool is_complete() const;
 
+  // Becomes a copy of `lender` that assigns no code, and may release the references of `lender`.
+  void borrow_codes(const StringDictionary& lender);
+  // Moves the changes of the reference counts to `lender`, whose codes have not changed, and
+  // becomes empty.
+  void return_codes(StringDictionary& lender);
+
  private:
   struct alignas(64) Entry {
     std::string text;
@@ -106,6 +113,7 @@ class StringDictionary {
   std::vector<std::uint16_t> buckets_;  // The first code of each; their number is a power of two.
   std::size_t reuse_index_ = 0;         // Where the cyclic search for a reusable entry continues.
   bool has_overflowed_ = false;
+  bool is_borrowed_ = false;
 };
 
 }  // namespace epochgraph::graph_internal

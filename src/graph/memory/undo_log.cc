@@ -44,6 +44,13 @@ void UndoLog::set_previous(UndoPosition position, UndoPosition previous) {
 
 void UndoLog::advance_start(UndoPosition position) { start_ = std::max(start_, position); }
 
+void UndoLog::restart_after(UndoPosition position) {
+  chunks_.clear();
+  spare_chunk_.reset();
+  first_chunk_index_ = std::max(position, end_) / kChunkBytes + 1;
+  start_ = end_ = mapped_end_ = first_chunk_index_ * kChunkBytes;
+}
+
 void UndoLog::free_expired_chunks(WorkBudget& budget) {
   for (; budget > 0 && has_expired_chunks(); ++first_chunk_index_) {
     if (spare_chunk_ == nullptr) {

@@ -54,6 +54,8 @@ class UndoLog {
   }
 
   void advance_start(UndoPosition position);
+  // Frees all records, and moves the start and the end past both the end and `position`.
+  void restart_after(UndoPosition position);
   bool has_expired_chunks() const { return first_chunk_index_ < start_ / kChunkBytes; }
   void free_expired_chunks(WorkBudget& budget);
   std::size_t get_reserved_bytes() const { return chunks_.size() * kChunkBytes; }

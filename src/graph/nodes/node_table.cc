@@ -6,6 +6,9 @@
 #include <array>
 #include <new>
 #include <numeric>
+#include <utility>
+
+#include "base/check.h"
 
 namespace epochgraph::graph_internal {
 namespace {
@@ -38,16 +41,16 @@ void sort_entries(std::uint32_t depth, std::vector<NodeTable::Entry>& entries) {
 NodeTable::NodeTable(Arena& arena, const IdHashKey& hash_key)
     : arena_(&arena), seed_(XXH3_64bits(hash_key.data(), hash_key.size())) {}
 
-void NodeTable::prefetch_record(const NodeKey& key) const {
-  if (directory_.empty()) return;
+MemoryRange NodeTable::get_record_range(const NodeKey& key) const {
+  if (directory_.empty()) return {};
   const std::uint64_t hash = compute_hash(key);
   const Segment& segment = get_segment(hash);
   for (std::size_t index = hash % kSlotCount; segment.slots[index] != 0;
        index = (index + 1) % kSlotCount) {
-    if (has_tag(segment.slots[index], hash)) {
-      return prefetch_bytes(get_record(segment.slots[index]), kRecordPrefetchBytes);
-    }
+    if (has_tag(segment.slots[index], hash))
+      return {get_record(segment.slots[index]), kRecordPrefetchBytes};
   }
+  return {};
 }
 
 NodeTable::Segment* NodeTable::create_segment(std::uint32_t depth) {
@@ -92,6 +95,16 @@ void NodeTable::split_segment(std::uint64_t hash) {
 void NodeTable::install_segment(std::uint64_t hash, Segment* segment) {
   const std::size_t count = std::size_t{1} << (depth_ - segment->depth);
   std::fill_n(directory_.data() + (get_directory_index(hash) & ~(count - 1)), count, segment);
+}
+
+void NodeTable::free_segments() {
+  GRAPH_CHECK(superseded_records_.empty(), "{} records are superseded", superseded_records_.size());
+  // The entries of one segment are adjacent.
+  directory_.erase(std::ranges::unique(directory_).begin(), directory_.end());
+  for (Segment* segment : std::exchange(directory_, {}))
+    arena_->free_bytes(segment, sizeof(Segment));
+  depth_ = 0;
+  size_ = 0;
 }
 
 void NodeTable::compact_segment(const NodeKey& key) {

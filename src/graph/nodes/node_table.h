@@ -38,17 +38,17 @@ class NodeTable {
     const Segment& segment = get_segment(hash);
     return get_record(segment.slots[find_slot(segment, key, hash)]);
   }
-  void prefetch_directory(const NodeKey& key) const {
-    prefetch_bytes(directory_.data() + get_directory_index(compute_hash(key)), 1);
+  // What find_record reads, in this order. Each call reads the preceding range.
+  MemoryRange get_directory_range(const NodeKey& key) const {
+    return {directory_.data() + get_directory_index(compute_hash(key)), 1};
   }
-  void prefetch_slot(const NodeKey& key) const {
-    if (directory_.empty()) return;
+  MemoryRange get_slot_range(const NodeKey& key) const {
+    if (directory_.empty()) return {};
     const std::uint64_t hash = compute_hash(key);
     // A probe sequence often continues in the next cache line.
-    prefetch_bytes(&get_segment(hash).slots[hash % kSlotCount], 4 * sizeof(std::uint64_t));
+    return {&get_segment(hash).slots[hash % kSlotCount], 4 * sizeof(std::uint64_t)};
   }
-  // Prefetches the record without waiting for any record.
-  void prefetch_record(const NodeKey& key) const;
+  MemoryRange get_record_range(const NodeKey& key) const;
 
   // The newest incarnation of the node of `newest` that was created before `end`, or null.
   NodeRecord* find_created_before(NodeRecord& newest, UndoPosition end) const {
@@ -71,6 +71,8 @@ class NodeTable {
   void insert_record(NodeRecord* record);
   // `record` has the key of `old_record`, which may have been freed.
   void replace_record(const NodeRecord* old_record, NodeRecord* record);
+  // Empties the table, which has no superseded record, without freeing the records.
+  void free_segments();
   // Applies Arena::compact_bytes to the segment of `key`, which is in the table.
   void compact_segment(const NodeKey& key);
 

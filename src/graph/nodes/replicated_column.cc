@@ -44,17 +44,24 @@ struct ReplicatedColumn::Slot {
 
   bool is_empty() const { return words[2] == 0; }
   bool is_expired() const { return words[2] == make_expired_version().stamp; }
-  Version get_version() const { return {static_cast<std::int64_t>(words[1]), words[2]}; }
+  // A reader that races with set_version may get the new stamp with the old bits, but not the
+  // reverse. The new stamp is null or later than its epoch, so it does not use those bits.
+  Version get_version() const {
+    const auto bits = static_cast<std::int64_t>(words[1].load());
+    return {bits, words[2].load()};
+  }
   void set_version(const Version& version) const {
-    words[1] = static_cast<std::uint64_t>(version.bits);
-    words[2] = version.stamp;
+    words[2].store(version.stamp, std::memory_order_release);
+    words[1].store(static_cast<std::uint64_t>(version.bits), std::memory_order_release);
   }
 
-  std::uint64_t* words;
+  Word* words;
 };
 
-ReplicatedColumn::ReplicatedColumn(const Catalog& catalog, const ReplicatedProperty& property)
-    : label_(property.label),
+ReplicatedColumn::ReplicatedColumn(const Catalog& catalog, const ReplicatedProperty& property,
+                                   SharedLatch& latch)
+    : latch_(latch),
+      label_(property.label),
       id_type_(catalog.schema.get_label(label_).id_type),
       type_(property.property == kSuppressionProperty
                 ? ScalarType::kTimestamp
@@ -63,7 +70,9 @@ ReplicatedColumn::ReplicatedColumn(const Catalog& catalog, const ReplicatedPrope
 
 ReplicatedColumn::~ReplicatedColumn() {
   if (type_ != ScalarType::kString) return;
-  for (const VersionLog::Entry& entry : old_versions_.get_entries()) free_version(entry.replaced);
+  for (std::uint64_t index = old_versions_.get_first_index(); index < old_versions_.get_end_index();
+       ++index)
+    free_version(old_versions_.find_entry(index)->replaced);
   for (const Shard& shard : shards_) {
     for (std::size_t index = 0; index < shard.capacity; ++index) {
       if (const Slot slot = get_slot(shard, index); !slot.is_empty())
@@ -80,10 +89,8 @@ std::uint64_t ReplicatedColumn::estimate_value_bytes(ScalarType id_type, const S
 }
 
 std::uint64_t ReplicatedColumn::get_memory_bytes() const {
-  // A deque has some space between its blocks, and a pointer to each.
-  constexpr std::size_t kOldVersionBytes = sizeof(VersionLog::Entry) * 9 / 8;
   return allocated_bytes_ + (shards_.empty() ? 0 : filter_.size()) * sizeof(std::uint64_t) +
-         shards_.size() * sizeof(Shard) + old_versions_.get_entries().size() * kOldVersionBytes;
+         shards_.size() * sizeof(Shard) + old_versions_.get_memory_bytes();
 }
 
 std::uint64_t ReplicatedColumn::estimate_checkpoint_bytes() const {
@@ -95,13 +102,17 @@ std::uint64_t ReplicatedColumn::estimate_checkpoint_bytes() const {
          std::min(text_bytes_, key_count_ * max_text_bytes_);
 }
 
+inline bool ReplicatedColumn::passes_filter(std::uint64_t hash) const {
+  return has_filter_bits(filter_[scale_hash(hash, filter_.size())], hash);
+}
+
 inline ReplicatedColumn::Slot ReplicatedColumn::get_slot(const Shard& shard,
                                                          std::size_t index) const {
   return {shard.words.get() + index * count_slot_words(id_type_)};
 }
 
 inline NodeKey ReplicatedColumn::get_key(const Slot& slot) const {
-  const std::uint64_t high = id_type_ == ScalarType::kString ? slot.words[3] : 0;
+  const std::uint64_t high = id_type_ == ScalarType::kString ? slot.words[3].load() : 0;
   return {slot.words[0], static_cast<std::uint32_t>(high), label_};
 }
 
@@ -116,29 +127,33 @@ inline ReplicatedColumn::Slot ReplicatedColumn::find_slot(const Shard& shard, co
 
 ReplicatedColumn::Slot ReplicatedColumn::insert_slot(Shard& shard, const NodeKey& key,
                                                      std::uint64_t hash) {
-  filter_[scale_hash(hash, filter_.size())] |= make_filter_mask(hash);
+  Word& filter_word = filter_[scale_hash(hash, filter_.size())];
+  filter_word.store(filter_word | make_filter_mask(hash), std::memory_order_relaxed);
   ++shard.used_count;
   const Slot slot = find_slot(shard, key, hash);
-  slot.words[0] = key.low;
-  if (id_type_ == ScalarType::kString) slot.words[3] = key.high;
+  slot.words[0].store(key.low, std::memory_order_relaxed);
+  if (id_type_ == ScalarType::kString) slot.words[3].store(key.high, std::memory_order_relaxed);
   return slot;
 }
 
 // A word keeps all bits of the words that it replaces, until its shard is rebuilt.
 void ReplicatedColumn::resize_filter() {
   const std::size_t ideal_size = std::max(total_capacity_ / kSlotsPerFilterWord, kShardCount);
-  if (filter_.size() < kShardCount) filter_.resize(kShardCount);
+  if (filter_.size() < kShardCount) filter_ = std::vector<Word>(kShardCount);
   const std::size_t old_size = filter_.size();
   if (2 * ideal_size <= 3 * old_size && 2 * ideal_size > old_size) return;
-  std::vector<std::uint64_t> resized(ideal_size > old_size ? 2 * old_size : old_size / 2);
-  for (std::size_t index = 0; index < resized.size(); ++index)
-    resized[index] =
-        ideal_size > old_size ? filter_[index / 2] : filter_[2 * index] | filter_[2 * index + 1];
+  std::vector<Word> resized(ideal_size > old_size ? 2 * old_size : old_size / 2);
+  for (std::size_t index = 0; index < resized.size(); ++index) {
+    resized[index].store(ideal_size > old_size ? filter_[index / 2].load()
+                                               : filter_[2 * index] | filter_[2 * index + 1],
+                         std::memory_order_relaxed);
+  }
   record_work(std::ssize(resized) / 8);
   filter_ = std::move(resized);
 }
 
 void ReplicatedColumn::rebuild_shard(Shard& shard, WorkBudget& budget) {
+  const std::lock_guard lock(latch_);
   const Shard old = std::exchange(shard, {});
   charge_work(budget, 2 * WorkBudget{old.capacity});
   const auto is_kept = [](const Slot& slot) { return !slot.is_empty() && !slot.is_expired(); };
@@ -149,9 +164,11 @@ void ReplicatedColumn::rebuild_shard(Shard& shard, WorkBudget& budget) {
   total_capacity_ += std::size_t{shard.capacity} - old.capacity;
   resize_filter();
   const std::size_t filter_word_count = filter_.size() / kShardCount;
-  std::fill_n(&filter_[(&shard - shards_.data()) * filter_word_count], filter_word_count, 0);
+  for (Word& word :
+       std::span(filter_).subspan((&shard - shards_.data()) * filter_word_count, filter_word_count))
+    word.store(0, std::memory_order_relaxed);
   const std::size_t word_count = count_shard_words(shard.capacity, id_type_);
-  shard.words = std::make_unique<std::uint64_t[]>(word_count);
+  shard.words = std::make_unique<Word[]>(word_count);
   allocated_bytes_ +=
       (word_count - count_shard_words(old.capacity, id_type_)) * sizeof(std::uint64_t);
   for (std::size_t index = 0; index < old.capacity; ++index) {
@@ -160,6 +177,12 @@ void ReplicatedColumn::rebuild_shard(Shard& shard, WorkBudget& budget) {
     const NodeKey key = get_key(slot);
     insert_slot(shard, key, compute_hash(key.low)).set_version(slot.get_version());
   }
+}
+
+void ReplicatedColumn::update_log_chunks() {
+  if (!old_versions_.must_update_chunks()) return;
+  const std::lock_guard lock(latch_);
+  old_versions_.update_chunks();
 }
 
 void ReplicatedColumn::expire_slot(Shard& shard, const Slot& slot, WorkBudget& budget) {
@@ -203,7 +226,7 @@ inline Scalar ReplicatedColumn::decode_version(const Version& version) const {
 
 Scalar ReplicatedColumn::get_value(const NodeKey& key, Epoch epoch) const {
   const std::uint64_t hash = compute_hash(key.low);
-  if (!has_filter_bits(filter_[scale_hash(hash, filter_.size())], hash)) return {};
+  if (!passes_filter(hash)) return {};
   return decode_version(find_version(find_slot(shards_[get_shard_index(hash)], key, hash), epoch));
 }
 
@@ -218,8 +241,7 @@ void ReplicatedColumn::prefetch_values(std::span<const std::uint64_t> key_lows) 
     prefetch_bytes(&filter_[scale_hash(compute_hash(key_low), filter_.size())], 1);
   for (const std::uint64_t key_low : key_lows) {
     const std::uint64_t hash = compute_hash(key_low);
-    if (!skips_filter && !has_filter_bits(filter_[scale_hash(hash, filter_.size())], hash))
-      continue;
+    if (!skips_filter && !passes_filter(hash)) continue;
     const Shard& shard = shards_[get_shard_index(hash)];
     prefetch_bytes(get_slot(shard, get_home_index(hash, shard.capacity)).words, kProbeBytes);
   }
@@ -240,7 +262,7 @@ void ReplicatedColumn::read_values(
   for (std::size_t index = 0; index < keys.size(); ++index) {
     const std::uint64_t hash = hashes[index];
     admitted[admitted_count] = static_cast<std::uint8_t>(index);
-    admitted_count += has_filter_bits(filter_[scale_hash(hash, filter_.size())], hash) ? 1 : 0;
+    admitted_count += passes_filter(hash) ? 1 : 0;
   }
   for (const std::size_t index : std::span(admitted).first(admitted_count)) {
     const Shard& shard = shards_[get_shard_index(hashes[index])];
@@ -261,7 +283,7 @@ void ReplicatedColumn::read_shard(std::size_t shard_index, Epoch epoch, bool ver
   const Shard& shard = shards_[shard_index];
   const auto is_findable = [&](const Slot& slot) {
     const std::uint64_t hash = compute_hash(get_key(slot).low);
-    return has_filter_bits(filter_[scale_hash(hash, filter_.size())], hash) &&
+    return passes_filter(hash) &&
            find_slot(shards_[get_shard_index(hash)], get_key(slot), hash).words == slot.words;
   };
   for (std::size_t index = 0; index < shard.capacity; ++index) {
@@ -276,7 +298,10 @@ void ReplicatedColumn::set_value(const NodeKey& key, const Scalar& value, Epoch 
                                  WorkBudget& budget) {
   charge_work(budget, kSlotCost + compute_byte_cost(value.text.size()));
   if (value == get_value(key, epoch)) return;
-  shards_.resize(kShardCount);
+  if (shards_.empty()) {
+    const std::lock_guard lock(latch_);
+    shards_.resize(kShardCount);
+  }
   const std::uint64_t hash = compute_hash(key.low);
   Shard& shard = shards_[get_shard_index(hash)];
   if (std::size_t{shard.used_count} * 8 + 8 > std::size_t{shard.capacity} * 7)
@@ -294,6 +319,7 @@ void ReplicatedColumn::set_value(const NodeKey& key, const Scalar& value, Epoch 
         old_versions_.overwrite_version(old_version, store_value(value), value.is_null()));
   } else {
     charge_work(budget, kOldVersionCost);
+    update_log_chunks();
     slot.set_version(old_versions_.replace_version(key, old_version, store_value(value),
                                                    value.is_null(), epoch));
   }
@@ -301,9 +327,10 @@ void ReplicatedColumn::set_value(const NodeKey& key, const Scalar& value, Epoch 
 
 void ReplicatedColumn::free_oldest_version(WorkBudget& budget) {
   charge_work(budget, kOldVersionCost);
-  const VersionLog::Entry entry = old_versions_.get_entries().front();
+  const VersionLog::Entry entry = *old_versions_.find_first_entry();
   const std::uint64_t index = old_versions_.get_first_index();
   old_versions_.remove_first_entry();
+  update_log_chunks();
   free_version(entry.replaced);
   if (!entry.is_successor_null) return;
   charge_work(budget, kSlotCost);

@@ -1,18 +1,21 @@
 // The values of one node property for the nodes of all partitions, at all retained epochs. A hash
 // table in kShardCount shards holds the newest version of each node. A shard is rebuilt by itself,
 // together with its part of the Bloom filter.
-// Threads: const functions may run concurrently.
+// Threads: one writes. Others read earlier epochs at the same time, under the shared latch. The
+// writer takes that latch only to replace memory: a shard, or a chunk of the old versions.
 // Ownership: a returned string stays valid until the horizon passes the epoch of the read.
 #pragma once
 
 #include <absl/functional/function_ref.h>
 
+#include <atomic>
 #include <cstdint>
 #include <memory>
 #include <span>
 #include <utility>
 #include <vector>
 
+#include "base/shared_latch.h"
 #include "base/work_budget.h"
 #include "graph/nodes/version_log.h"
 #include "model/catalog.h"
@@ -29,7 +32,8 @@ class ReplicatedColumn {
     Scalar value;
   };
 
-  ReplicatedColumn(const Catalog& catalog, const ReplicatedProperty& property);
+  // Ownership: `latch` outlives the column.
+  ReplicatedColumn(const Catalog& catalog, const ReplicatedProperty& property, SharedLatch& latch);
   ~ReplicatedColumn();
   ReplicatedColumn(const ReplicatedColumn&) = delete;
   ReplicatedColumn& operator=(const ReplicatedColumn&) = delete;
@@ -54,8 +58,8 @@ class ReplicatedColumn {
   void set_value(const NodeKey& key, const Scalar& value, Epoch epoch, WorkBudget& budget);
 
   bool has_expired_version(Epoch horizon) const {
-    return !old_versions_.get_entries().empty() &&
-           old_versions_.get_entries().front().epoch <= horizon;
+    const VersionLog::Entry* oldest = old_versions_.find_first_entry();
+    return oldest != nullptr && oldest->epoch <= horizon;
   }
   // Requires has_expired_version.
   void free_oldest_version(WorkBudget& budget);
@@ -66,16 +70,18 @@ class ReplicatedColumn {
   std::uint64_t estimate_checkpoint_bytes() const;
 
  private:
+  using Word = std::atomic<std::uint64_t>;
   struct Slot;
   // `words` has `capacity` slots with linear probing.
   struct Shard {
-    std::unique_ptr<std::uint64_t[]> words;
+    std::unique_ptr<Word[]> words;
     std::uint32_t capacity = 0;
     std::uint32_t used_count = 0;
     std::uint32_t expired_count = 0;
   };
 
   std::uint64_t compute_hash(std::uint64_t key_low) const { return mix_bits(key_low ^ seed_); }
+  bool passes_filter(std::uint64_t hash) const;
   Slot get_slot(const Shard& shard, std::size_t index) const;
   NodeKey get_key(const Slot& slot) const;
   // The slot of `key`, or the empty slot that ends its probe sequence. Requires a capacity.
@@ -86,6 +92,7 @@ class ReplicatedColumn {
   void rebuild_shard(Shard& shard, WorkBudget& budget);
   // Doubles or halves the filter if `total_capacity_` requires that.
   void resize_filter();
+  void update_log_chunks();
   // `slot` is null at all retained epochs, and has no old version.
   void expire_slot(Shard& shard, const Slot& slot, WorkBudget& budget);
   Version find_version(const Slot& slot, Epoch epoch) const;
@@ -94,13 +101,14 @@ class ReplicatedColumn {
   void free_version(const Version& version);
   Scalar decode_version(const Version& version) const;
 
+  SharedLatch& latch_;
   const LabelId label_;
   const ScalarType id_type_;
   const ScalarType type_;
   const std::uint64_t seed_;
   std::vector<Shard> shards_;  // Empty until the first value.
   // One allocation, so that the lookup of an absent key reads a single word.
-  std::vector<std::uint64_t> filter_{0};
+  std::vector<Word> filter_ = std::vector<Word>(1);
   std::size_t total_capacity_ = 0;
   VersionLog old_versions_;
   std::uint64_t allocated_bytes_ = 0;  // Of shards and strings.

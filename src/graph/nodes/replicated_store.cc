@@ -9,8 +9,8 @@
 namespace epochgraph::graph_internal {
 namespace {
 
-// Readers wait for at most about 30 microseconds.
-constexpr WorkBudget kMaxLatchedWork = 3'000;
+// Other threads wait for `mutex_` for at most about 30 microseconds.
+constexpr WorkBudget kMaxLockedWork = 3'000;
 // An epoch frees at most this many versions, plus two for each of its changes, so that the expiry
 // of a large epoch does not delay one later epoch.
 constexpr std::uint64_t kFreedVersionsPerEpoch = 2'048;
@@ -122,7 +122,7 @@ bool ReplicatedStore::load_value(const NodeKey& key, const PropertyUpdate& updat
 bool ReplicatedStore::apply_step(ReplicatedEpoch& next, WorkBudget& budget) {
   bool is_applied = false;
   do {
-    const WorkBudget initial_budget = std::clamp<WorkBudget>(budget, 1, kMaxLatchedWork);
+    const WorkBudget initial_budget = std::clamp<WorkBudget>(budget, 1, kMaxLockedWork);
     WorkBudget slice_budget = initial_budget;
     is_applied = apply_slice(next, slice_budget);
     budget -= initial_budget - slice_budget;
@@ -133,19 +133,12 @@ bool ReplicatedStore::apply_step(ReplicatedEpoch& next, WorkBudget& budget) {
 bool ReplicatedStore::apply_slice(ReplicatedEpoch& next, WorkBudget& budget) {
   const std::lock_guard lock(mutex_);
   if (applied_epoch_ >= next.epoch) return true;
-  std::unique_lock latch(latch_, std::defer_lock);
-  const auto exclude_readers = [&] {
-    if (!latch.owns_lock()) latch.lock();
-  };
   if (open_epoch_ != next.epoch) {
     GRAPH_CHECK(open_epoch_ == applied_epoch_, "epoch {} begins before epoch {} is applied",
                 next.epoch, open_epoch_);
     open_epoch_ = next.epoch;
     change_count_ = freed_count_ = removed_suppression_count_ = 0;
-    if (std::exchange(catalog_, next.catalog) != next.catalog) {
-      exclude_readers();
-      update_periods();
-    }
+    if (std::exchange(catalog_, next.catalog) != next.catalog) update_periods();
   }
   Record record;
   for (int prefetched_count = 0; !next.records.is_at_end(); --prefetched_count) {
@@ -156,7 +149,6 @@ bool ReplicatedStore::apply_slice(ReplicatedEpoch& next, WorkBudget& budget) {
       prefetch_upserts(next);
       prefetched_count = kPrefetchedRecordCount;
     }
-    exclude_readers();
     apply_change(record, next.timestamp, budget);
     ++change_count_;
   }
@@ -166,12 +158,10 @@ bool ReplicatedStore::apply_slice(ReplicatedEpoch& next, WorkBudget& budget) {
     const auto ended = find_ended_suppression({next.timestamp, catalog_->confirmed_gap_ms});
     if (!ended) break;
     if (budget <= 0) return false;
-    exclude_readers();
     remove_suppression(*ended, budget);
   }
   while (freed_count_ < max_freed_count && has_garbage()) {
     if (budget <= 0) return false;
-    exclude_readers();
     free_garbage(budget);
     ++freed_count_;
   }
@@ -201,9 +191,10 @@ void ReplicatedStore::update_periods() {
   std::vector<ReplicatedProperty> properties = catalog_->list_copied_properties();
   std::ranges::sort(properties);
   for (auto& [property, end_epoch, column] : periods_) {
-    if (property.property != kSuppressionProperty &&
+    if (property.property != kSuppressionProperty && end_epoch == kNoEnd &&
         !std::ranges::binary_search(properties, property)) {
-      end_epoch = std::min(end_epoch, open_epoch_);
+      const std::lock_guard lock(latch_);
+      end_epoch = open_epoch_;
     }
   }
   for (const ReplicatedProperty& property : properties) ensure_column(property);
@@ -211,9 +202,10 @@ void ReplicatedStore::update_periods() {
 
 ReplicatedColumn& ReplicatedStore::ensure_column(const ReplicatedProperty& property) {
   if (ReplicatedColumn* column = find_column(property, open_epoch_)) return *column;
-  const auto period =
-      periods_.insert(std::ranges::upper_bound(periods_, property, {}, &Period::property),
-                      {property, kNoEnd, std::make_unique<ReplicatedColumn>(*catalog_, property)});
+  const std::lock_guard lock(latch_);
+  const auto period = periods_.insert(
+      std::ranges::upper_bound(periods_, property, {}, &Period::property),
+      {property, kNoEnd, std::make_unique<ReplicatedColumn>(*catalog_, property, latch_)});
   return *period->column;
 }
 
@@ -302,7 +294,11 @@ bool ReplicatedStore::has_garbage() const {
 
 // Frees one version of each column.
 void ReplicatedStore::free_garbage(WorkBudget& budget) {
-  std::erase_if(periods_, [&](const Period& period) { return period.end_epoch <= horizon_; });
+  const auto is_expired = [&](const Period& period) { return period.end_epoch <= horizon_; };
+  if (std::ranges::any_of(periods_, is_expired)) {
+    const std::lock_guard lock(latch_);
+    std::erase_if(periods_, is_expired);
+  }
   for (const Period& period : periods_) {
     if (period.column->has_expired_version(horizon_)) period.column->free_oldest_version(budget);
   }

@@ -85,7 +85,7 @@ class ReplicatedStore {
 
   ReplicatedColumn* find_column(const ReplicatedProperty& property, Epoch epoch) const;
   ReplicatedColumn& ensure_column(const ReplicatedProperty& property);
-  // apply_step for the duration of one hold of the latch.
+  // apply_step for the duration of one hold of `mutex_`.
   bool apply_slice(ReplicatedEpoch& next, WorkBudget& budget);
   // Prefetches the slots of the next few records of `next`.
   void prefetch_upserts(const ReplicatedEpoch& next) const;
@@ -100,7 +100,7 @@ class ReplicatedStore {
   bool has_garbage() const;
   void free_garbage(WorkBudget& budget);
 
-  mutable SharedLatch latch_;    // Changes of `periods_` and of the columns hold it and `mutex_`.
+  mutable SharedLatch latch_;    // Changes of `periods_` hold it and `mutex_`; see also the column.
   std::vector<Period> periods_;  // Sorted by property and end_epoch.
 
   alignas(kCacheLineAlignment) mutable std::mutex mutex_;  // Guards the fields below.

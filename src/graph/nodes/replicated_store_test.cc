@@ -1,6 +1,7 @@
 // Sharing, memory and threads. partition_model_test.cc compares the values with a reference.
 #include <gtest/gtest.h>
 
+#include <future>
 #include <thread>
 
 #include "graph/test_support.h"
@@ -135,6 +136,50 @@ TEST_F(ReplicatedStoreTest, ReadsStayAtTheirEpochWhilePartitionsApplyInParallel)
                 id < 20 * epoch ? Scalar::make_int(static_cast<std::int64_t>(epoch)) : Scalar());
     }
   }
+}
+
+TEST_F(ReplicatedStoreTest, UpdatesDoNotWaitForReaders) {
+  constexpr std::int64_t kNodeCount = 50;
+  for (std::int64_t score = 1; score <= 2; ++score)
+    append_epoch(kNodeCount, Scalar::make_int(score));
+  apply_log(*partitions_[0]);
+  append_epoch(kNodeCount, Scalar::make_int(3));
+  append_epoch(kNodeCount, {});
+  const Snapshot snapshot = partitions_[0]->get_latest_snapshot();
+  const std::array<NodeKey, 2> keys{{{.low = 0}, {.low = 1}}};
+  std::future<void> writer;
+  std::vector<Scalar> scores;
+  // The visitor runs under the latch of the replicated values.
+  snapshot.read_replicated_property(
+      keys, PropertyId(), [&](std::size_t index, const Scalar& score) {
+        scores.push_back(score);
+        if (index > 0) return;
+        writer = std::async(std::launch::async, [&] { apply_log(*partitions_[1]); });
+        EXPECT_EQ(writer.wait_for(20s), std::future_status::ready);
+      });
+  writer.get();
+  EXPECT_EQ(scores, std::vector(keys.size(), Scalar::make_int(2)));
+  EXPECT_EQ(get_score(partitions_[1]->get_latest_snapshot(), 1), Scalar());
+}
+
+// The reader's partition is at most two epochs behind, so that old versions and slots expire.
+TEST_F(ReplicatedStoreTest, ReadsStayAtTheirEpochWhileValuesAreClearedAndExpire) {
+  constexpr std::int64_t kNodeCount = 700;
+  const auto get_expected_score = [](std::int64_t epoch) {
+    return epoch % 8 < 4 ? Scalar() : Scalar::make_int(epoch);
+  };
+  for (std::int64_t epoch = 0; epoch < 120; epoch += 2) {
+    append_epoch(kNodeCount, get_expected_score(epoch + 1));
+    append_epoch(kNodeCount, get_expected_score(epoch + 2));
+    const Snapshot snapshot = partitions_[0]->get_latest_snapshot();
+    std::future<void> writer = std::async(std::launch::async, [&] { apply_log(*partitions_[1]); });
+    do {
+      for (std::uint64_t id = 0; id < kNodeCount; ++id)
+        ASSERT_EQ(get_score(snapshot, id), get_expected_score(epoch)) << id << " at " << epoch;
+    } while (writer.wait_for(0s) != std::future_status::ready);
+    apply_log_and_advance_horizons();
+  }
+  EXPECT_EQ(pool_->get_statistics().copy_count, 1U);
 }
 
 }  // namespace

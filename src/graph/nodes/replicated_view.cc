@@ -39,6 +39,12 @@ void ReplicatedView::join_pool(std::shared_ptr<ReplicatedStorePool> pool, Epoch 
   select_store(horizon, applied_epoch);
 }
 
+void ReplicatedView::share_store(const ReplicatedView& other, Epoch epoch, bool shares_pool) {
+  const bool is_pinned = pin_.move_to(other.get_store(), epoch, epoch);
+  GRAPH_CHECK(is_pinned, "the replicated values of epoch {} are not retained", epoch);
+  if (shares_pool) pool_ = other.pool_;
+}
+
 void ReplicatedView::select_store(Epoch horizon, Epoch applied_epoch) {
   if (horizon != pin_.get_epoch()) pin_.move_to(get_store(), horizon, applied_epoch);
   if (pool_ != nullptr) pool_->select_store(pin_, applied_epoch);

@@ -41,6 +41,8 @@ class ReplicatedView {
   void reset_store(CatalogPtr catalog, Epoch epoch);
   // The partition retains the epochs from `horizon` to `applied_epoch`.
   void join_pool(std::shared_ptr<ReplicatedStorePool> pool, Epoch horizon, Epoch applied_epoch);
+  // Changes to the store of `other`, which retains `epoch`, and optionally to its pool.
+  void share_store(const ReplicatedView& other, Epoch epoch, bool shares_pool);
   const std::shared_ptr<ReplicatedStore>& get_store() const { return pin_.get_store(); }
 
   // The partition retains the epochs from `horizon` to `applied_epoch`, which `next` follows.

@@ -47,7 +47,8 @@ void TombstoneSet::Generation::grow_table() {
   table.assign(4 * table.size(), 0);
   constexpr std::size_t kPrefetchDistance = 16;
   for (std::size_t index = 0; index < sequence.size(); ++index) {
-    prefetch_slot(sequence[std::min(index + kPrefetchDistance, sequence.size() - 1)].key);
+    prefetch_range(
+        get_slot_range(sequence[std::min(index + kPrefetchDistance, sequence.size() - 1)].key));
     if (has_slot[index + 1] != 0) add_to_table(sequence[index].key.low, index);
   }
 }

@@ -71,15 +71,12 @@ class TombstoneSet {
   }
   RowSelection select_possibly_dead_rows(const EdgeBlock& block, RowSelection selection) const;
 
-  // Prefetches what find_death and record_write read first for a row with the neighbor `key`.
-  void prefetch_filter(const NodeKey& key) const {
-    prefetch_bytes(&filter_[scale_hash(compute_hash(key.low), filter_.size())], 1);
+  // What find_death and record_write read first for a row with the neighbor `key`.
+  MemoryRange get_filter_range(const NodeKey& key) const {
+    return {&filter_[scale_hash(compute_hash(key.low), filter_.size())], 1};
   }
-  // Prefetches what add_tombstone writes.
-  void prefetch_insertion(const NodeKey& key) const {
-    prefetch_filter(key);
-    pending_.prefetch_slot(key);
-  }
+  // What add_tombstone writes besides the filter.
+  MemoryRange get_insertion_range(const NodeKey& key) const { return pending_.get_slot_range(key); }
   // The position of the tombstone or range tombstone that deleted row `index`, or kNever.
   UndoPosition find_death(const ListId& list, const EdgeBlock& block, std::size_t index) const {
     const UndoPosition death = find_neighbor_death(list, block, index);
@@ -100,8 +97,8 @@ class TombstoneSet {
     UndoPosition find_tombstone(const NodeKey& key, UndoPosition begin) const;
     void add_to_table(std::uint64_t key_low, std::size_t sequence_index);
     void grow_table();
-    void prefetch_slot(const NodeKey& key) const {
-      prefetch_bytes(&table[scale_hash(compute_hash(key.low), table.size())], 1);
+    MemoryRange get_slot_range(const NodeKey& key) const {
+      return {&table[scale_hash(compute_hash(key.low), table.size())], 1};
     }
 
     std::deque<Tombstone> sequence;  // By position.

@@ -7,9 +7,16 @@ constexpr std::size_t kUnsettledEntryCount = 1024;
 
 }  // namespace
 
+void VersionLog::update_chunks() {
+  if (end_index_ / kChunkLength == first_chunk_index_ + chunks_.size())
+    chunks_.push_back(std::make_unique<Chunk>());
+  for (; first_chunk_index_ < first_index_ / kChunkLength; ++first_chunk_index_)
+    chunks_.pop_front();
+}
+
 bool VersionLog::begins_at(const Version& version, Epoch epoch) const {
   if (!version.is_logged()) return version.get_first_epoch() == epoch;
-  if (version.get_log_index() < settled_end_ && settled_epoch_ < epoch) return false;
+  if (version.get_log_index() < settled_end_ && settled_epoch_.load() < epoch) return false;
   const Entry* entry = find_entry(version.get_log_index());
   return entry != nullptr && entry->epoch == epoch;
 }
@@ -38,19 +45,20 @@ Version VersionLog::replace_version(const NodeKey& key, const Version& replaced,
     entry.skip_level = static_cast<std::uint8_t>(is_merged ? previous->skip_level + 1 : 1);
     entry.skip_index = is_merged ? target->skip_index : replaced.get_log_index();
   }
-  const std::uint64_t index = first_index_ + entries_.size();
-  entries_.push_back(entry);
-  if (entries_.size() > kUnsettledEntryCount) {
-    settled_end_ = index + 1 - kUnsettledEntryCount;
-    settled_epoch_ = find_entry(settled_end_ - 1)->epoch;
+  if (must_update_chunks()) update_chunks();
+  const std::uint64_t index = end_index_++;
+  get_entry(index) = entry;
+  if (end_index_ - first_index_ > kUnsettledEntryCount) {
+    const std::uint64_t settled_end = end_index_ - kUnsettledEntryCount;
+    settled_epoch_.store(get_entry(settled_end - 1).epoch, std::memory_order_release);
+    settled_end_.store(settled_end, std::memory_order_release);
   }
   return {bits,
           index << Version::kFlagBits | Version::kLoggedFlag | (is_null ? Version::kNullFlag : 0)};
 }
 
 Version VersionLog::overwrite_version(const Version& overwritten, std::int64_t bits, bool is_null) {
-  if (overwritten.is_logged())
-    entries_[overwritten.get_log_index() - first_index_].is_successor_null = is_null;
+  if (overwritten.is_logged()) get_entry(overwritten.get_log_index()).is_successor_null = is_null;
   return {bits, (overwritten.stamp & ~Version::kNullFlag) | (is_null ? Version::kNullFlag : 0)};
 }
 

@@ -1,11 +1,15 @@
 // The replaced versions of one ReplicatedColumn, in the order of their replacement. Those of one
 // node form a chain with skip links, so a write appends one entry, and a read at an old epoch takes
 // logarithmic time however often the node changes.
-// Threads: const functions may run concurrently.
+// Threads: one writes. Others may call find_version for earlier epochs than it writes, except
+// during update_chunks.
 #pragma once
 
+#include <array>
+#include <atomic>
 #include <cstdint>
 #include <deque>
+#include <memory>
 
 #include "base/ids.h"
 #include "model/node_key.h"
@@ -50,7 +54,7 @@ class VersionLog {
   // The version at `epoch` of the node whose newest one is `newest`.
   Version find_version(const Version& newest, Epoch epoch) const {
     if (!newest.is_logged()) return newest.get_first_epoch() <= epoch ? newest : Version();
-    const bool is_settled = newest.get_log_index() < settled_end_ && settled_epoch_ <= epoch;
+    const bool is_settled = newest.get_log_index() < settled_end_ && settled_epoch_.load() <= epoch;
     return is_settled ? newest : search_chain(newest, epoch);
   }
   // `epoch` is at least that of all entries, and above that of the removed ones.
@@ -62,30 +66,49 @@ class VersionLog {
                           bool is_null, Epoch epoch);
   Version overwrite_version(const Version& overwritten, std::int64_t bits, bool is_null);
 
-  const std::deque<Entry>& get_entries() const { return entries_; }
+  // The entries have the indexes from get_first_index() to below get_end_index().
   std::uint64_t get_first_index() const { return first_index_; }
-  // No later read may precede the epoch of that entry.
-  void remove_first_entry() {
-    entries_.pop_front();
-    ++first_index_;
-  }
-
- private:
+  std::uint64_t get_end_index() const { return end_index_; }
   // Null if it has been removed.
   const Entry* find_entry(std::uint64_t index) const {
-    return index >= first_index_ ? &entries_[index - first_index_] : nullptr;
+    return index >= first_index_ ? &get_entry(index) : nullptr;
+  }
+  // Null if there is none.
+  const Entry* find_first_entry() const {
+    return first_index_ < end_index_ ? &get_entry(first_index_) : nullptr;
+  }
+  // No later read may precede the epoch of that entry.
+  void remove_first_entry() { first_index_.store(first_index_ + 1, std::memory_order_relaxed); }
+
+  // True if the next entry has no chunk, or if a chunk is unused. replace_version then calls
+  // update_chunks.
+  bool must_update_chunks() const {
+    return end_index_ / kChunkLength == first_chunk_index_ + chunks_.size() ||
+           first_chunk_index_ < first_index_ / kChunkLength;
+  }
+  void update_chunks();
+  std::uint64_t get_memory_bytes() const { return chunks_.size() * sizeof(Chunk); }
+
+ private:
+  static constexpr std::size_t kChunkLength = 256;
+  using Chunk = std::array<Entry, kChunkLength>;
+
+  Entry& get_entry(std::uint64_t index) const {
+    return (*chunks_[index / kChunkLength - first_chunk_index_])[index % kChunkLength];
   }
   const Entry* find_skip_target(const Entry& entry) const {
     return entry.skip_level != 0 ? find_entry(entry.skip_index) : nullptr;
   }
   Version search_chain(Version version, Epoch epoch) const;
 
-  std::deque<Entry> entries_;
-  std::uint64_t first_index_ = 0;
+  std::deque<std::unique_ptr<Chunk>> chunks_;
+  std::uint64_t first_chunk_index_ = 0;
+  std::atomic<std::uint64_t> first_index_ = 0;
+  std::uint64_t end_index_ = 0;
   // No entry below `settled_end_` follows `settled_epoch_`. A read at a recent epoch thus needs
-  // only the newest entries, which are in the CPU cache.
-  std::uint64_t settled_end_ = 0;
-  Epoch settled_epoch_;
+  // only the newest entries, which are in the CPU cache. The epoch is written first and read last.
+  std::atomic<std::uint64_t> settled_end_ = 0;
+  std::atomic<Epoch> settled_epoch_;
 };
 
 }  // namespace epochgraph::graph_internal

@@ -32,10 +32,10 @@ TEST(VersionLogTest, FindsTheVersionOfEveryRetainedEpoch) {
       expected_values[node][epoch] = value;
     }
     const Epoch horizon(epoch.value - std::min(epoch.value, kRetainedEpochCount));
-    for (const auto& entries = log.get_entries(); !entries.empty() && entries[0].epoch <= horizon;
-         log.remove_first_entry()) {
-      ASSERT_EQ(entries[0].is_successor_null,
-                expected_values[entries[0].key_low].at(entries[0].epoch) == 0);
+    for (const auto* entry = log.find_first_entry(); entry != nullptr && entry->epoch <= horizon;
+         entry = log.find_first_entry()) {
+      ASSERT_EQ(entry->is_successor_null, expected_values[entry->key_low].at(entry->epoch) == 0);
+      log.remove_first_entry();
     }
     for (std::size_t node = 0; node < kNodeCount; ++node) {
       if (!newest_versions[node]) continue;

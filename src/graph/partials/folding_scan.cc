@@ -129,6 +129,7 @@ class FoldingScan {
     }
     read_.scan.folder->exchange_dependencies(tile_set->dependencies);
     tile_set->is_updating = false;
+    tile_set->warming_schedule.record_read(read_.store, read_.list);
     partials_.is_building.store(updater.has_built_tiles() && budget <= 0,
                                 std::memory_order_relaxed);
     return step;

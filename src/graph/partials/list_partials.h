@@ -7,6 +7,7 @@
 
 #include "graph/partials/dead_row_finder.h"
 #include "graph/partials/tile_tree.h"
+#include "graph/partials/warming_schedule.h"
 
 namespace epochgraph::graph_internal {
 
@@ -20,6 +21,7 @@ struct TileSet {
   Epoch epoch;
   UndoPosition epoch_end = kBeforeAll;
   std::set<std::uint16_t> dependencies;  // See EdgeFolder::exchange_dependencies.
+  WarmingSchedule warming_schedule;
   bool is_updating = false;  // Stays set if an exception has left the tiles inconsistent.
 };
 

@@ -8,11 +8,19 @@ namespace epochgraph::graph_internal {
 namespace {
 
 constexpr WorkBudget kFreeCost = 3;
-constexpr std::ptrdiff_t kPrefetchDistance = 4;
-constexpr std::size_t kMaxPrefetchBytes = 128;
+constexpr std::ptrdiff_t kPrefetchDistance = 8;
 
 std::size_t measure_change(const RowChange& change) {
-  return sizeof(change) + change.encoded_row.size();
+  const std::size_t capacity = change.encoded_row.capacity();
+  return sizeof(change) + (capacity > RowChange().encoded_row.capacity() ? capacity : 0);
+}
+
+// Most reads need only the last few writes, so the search starts at the end.
+auto find_first_write(const std::deque<RowChange>& writes, const ChangeId& begin) {
+  std::ptrdiff_t count = kPrefetchDistance;
+  while (count < std::ssize(writes) && (writes.end() - count)->id >= begin) count *= 4;
+  return std::ranges::lower_bound(writes.end() - std::min(count, std::ssize(writes)), writes.end(),
+                                  begin, {}, &RowChange::id);
 }
 
 }  // namespace
@@ -21,9 +29,8 @@ RowChange RowChange::make_change(UndoPosition position, bool is_removal, RowSpan
                                  const RowLayout& layout) {
   thread_local std::string buffer;  // Avoids the reallocations of a growing string.
   const EdgeKey key = get_row_key(row, layout.time_column);
-  RowChange change{{position, key},
-                   is_removal,
-                   std::string(encode_edge_undo(key, row, kNever, layout, buffer, SIZE_MAX))};
+  const std::string_view bytes = encode_edge_undo(key, row, kNever, layout, buffer, SIZE_MAX);
+  RowChange change{{position, key}, is_removal, {bytes.begin(), bytes.end()}};
   record_work(10 + compute_byte_cost(change.encoded_row.size()));
   constexpr std::size_t kMaxBufferBytes = 16 << 10;
   if (buffer.size() > kMaxBufferBytes) std::string().swap(buffer);
@@ -32,7 +39,7 @@ RowChange RowChange::make_change(UndoPosition position, bool is_removal, RowSpan
 
 void RowChange::decode_row(EdgeRow& row) const {
   UndoPosition death = kNever;
-  EdgeUndoReader(encoded_row).read_old_row(row, death);
+  EdgeUndoReader(std::string_view(encoded_row.data(), encoded_row.size())).read_old_row(row, death);
 }
 
 void RowChangeLog::append_write(RowChange change) {
@@ -49,17 +56,16 @@ void RowChangeLog::add_death(RowChange change) {
 bool RowChangeLog::visit_changes(const ChangeId& begin, UndoPosition end,
                                  absl::FunctionRef<bool(const RowChange&)> visitor) const {
   if (begin.position >= end) return true;
-  auto write = std::ranges::lower_bound(writes_, begin, {}, &RowChange::id);
+  auto write = find_first_write(writes_, begin);
+  auto prefetched = write;
   auto death = deaths_.lower_bound({begin});
   while (write != writes_.end() || death != deaths_.end()) {
     const bool is_write = death == deaths_.end() || (write != writes_.end() && *write < *death);
     const RowChange& change = is_write ? *write++ : *death++;
     if (change.id.position >= end) break;
-    // The writer's thread has allocated the rows, so none is in this CPU's cache.
-    if (writes_.end() - write > kPrefetchDistance) {
-      const std::string& row = write[kPrefetchDistance].encoded_row;
-      prefetch_bytes(row.data(), std::min(row.size(), kMaxPrefetchBytes));
-    }
+    // Another thread has written the changes, so none is in this CPU's cache.
+    for (; prefetched != writes_.end() && prefetched - write < kPrefetchDistance; ++prefetched)
+      prefetch_bytes(&*prefetched, sizeof(RowChange));
     if (!visitor(change)) return false;
   }
   return true;

@@ -4,10 +4,10 @@
 #pragma once
 
 #include <absl/container/btree_set.h>
+#include <absl/container/inlined_vector.h>
 #include <absl/functional/function_ref.h>
 
 #include <deque>
-#include <string>
 
 #include "graph/adjacency/edge_row.h"
 #include "graph/memory/undo_log.h"
@@ -31,7 +31,8 @@ struct RowChange {
 
   ChangeId id;
   bool is_removal = false;
-  std::string encoded_row;
+  // Most rows are inline, so the writer allocates none, and a reader finds them without a miss.
+  absl::InlinedVector<char, 64> encoded_row;
 };
 
 class RowChangeLog {

@@ -36,7 +36,14 @@ void TileReader::merge_tiles(bool may_build_tiles) {
     if (budget_ <= 0 && position != begin_key) break;
     const TileTree::Path path = tree.find_path(position);
     TileNode& leaf = path.get_leaf();
+    if (leaf.is_joined && may_build_tiles) {
+      // The next step has its own `limit_`, so it may be able to merge the tile.
+      if (position != begin_key) break;
+      tree.erase_tile(path);
+      continue;
+    }
     step_.scan_end = path.end_key;
+    leaf.is_pinned = true;
     // The cause may have gone, so an unsupported tile is rebuilt after many scans.
     if (leaf.is_unsupported && 2 * ++leaf.drift > leaf.row_count) return tree.erase_tile(path);
     if (!leaf.is_gap() || position == limit_) return;

@@ -11,7 +11,24 @@ namespace {
 
 constexpr std::size_t kMaxTileChildCount = 16;
 constexpr std::size_t kMaxMergedBytes = 128 << 10;
+constexpr std::size_t kMaxJoinedBytes = 16 << 10;
+// A join needs one change for this many rows, so that a few changes cause no long rebuild.
+constexpr int kJoinedRowsPerChange = 256;
+// Rebuilding this many rows costs about what joined tiles save in one change.
+constexpr std::int64_t kRebuiltRowsPerChange = 16;
 constexpr WorkBudget kNodeCost = 15;
+
+bool is_joinable(const TileNode& node) {
+  return node.children.empty() && node.aggregate && !node.is_pinned;
+}
+
+void include_node(const TileNode& node, EdgeAggregate& aggregate, WindowRanges& ranges,
+                  WorkBudget& budget) {
+  charge_work(budget, kNodeCost + compute_byte_cost(node.byte_count));
+  aggregate.merge_aggregate(*node.aggregate);
+  for (std::size_t index = 0; index < kMaxWindowCount; ++index)
+    ranges[index].include_range(node.ranges[index]);
+}
 
 }  // namespace
 
@@ -75,6 +92,7 @@ void TileTree::clear_aggregate(TileNode& node) {
   byte_count_ -= std::exchange(node.byte_count, 0);
   node.aggregate.reset();
   node.is_unsupported = false;
+  if (std::exchange(node.is_joined, false)) rebuilt_row_count_ += node.row_count;
 }
 
 void TileTree::erase_child(TileNode& parent, std::size_t index) {
@@ -100,6 +118,37 @@ void TileTree::erase_tile(const Path& path, bool includes_predecessor) {
   }
 }
 
+void TileTree::join_tiles(const Path& path, int max_row_count, WorkBudget& budget) {
+  if (rebuilt_row_count_ > 0) {
+    rebuilt_row_count_ -= kRebuiltRowsPerChange;
+    return;
+  }
+  TileNode& tile = path.get_leaf();
+  if (path.nodes.size() < 2 || !is_joinable(tile)) return;
+  TileNode& parent = *path.nodes[path.nodes.size() - 2];
+  if (&tile != &parent.children.back()) {
+    const auto next_index = static_cast<std::size_t>(&tile - parent.children.data()) + 1;
+    TileNode& next = parent.children[next_index];
+    const int row_count = tile.row_count + tile.drift + next.row_count + next.drift;
+    if (tile.change_count < UINT8_MAX) ++tile.change_count;
+    if (row_count > std::min(max_row_count, tile.change_count * kJoinedRowsPerChange) ||
+        !is_joinable(next) || tile.byte_count + next.byte_count > kMaxJoinedBytes) {
+      return;
+    }
+    include_node(next, *tile.aggregate, tile.ranges, budget);
+    byte_count_ -= tile.byte_count + next.byte_count;
+    tile.byte_count = tile.aggregate->measure_bytes();
+    byte_count_ += tile.byte_count;
+    tile.row_count = row_count;
+    tile.drift = tile.change_count = 0;
+    tile.is_joined = true;
+    erase_child(parent, next_index);
+  }
+  if (parent.children.size() > 1) return;
+  byte_count_ -= parent.byte_count + sizeof(TileNode);
+  parent = TileNode(std::move(tile));
+}
+
 void TileTree::merge_children(TileNode& node, EdgeFolder& folder, WorkBudget& budget) {
   const auto has_aggregate = [](const TileNode& child) { return child.aggregate != nullptr; };
   if (node.aggregate || node.is_unsupported || !has_aggregate(node.children.back()) ||
@@ -108,12 +157,7 @@ void TileTree::merge_children(TileNode& node, EdgeFolder& folder, WorkBudget& bu
   }
   std::unique_ptr<EdgeAggregate> aggregate = folder.create_aggregate();
   node.ranges = {};
-  for (const TileNode& child : node.children) {
-    charge_work(budget, kNodeCost + compute_byte_cost(child.byte_count));
-    aggregate->merge_aggregate(*child.aggregate);
-    for (std::size_t index = 0; index < kMaxWindowCount; ++index)
-      node.ranges[index].include_range(child.ranges[index]);
-  }
+  for (const TileNode& child : node.children) include_node(child, *aggregate, node.ranges, budget);
   const std::size_t byte_count = aggregate->measure_bytes();
   node.is_unsupported = byte_count > kMaxMergedBytes;
   if (node.is_unsupported) return;

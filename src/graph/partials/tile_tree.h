@@ -1,6 +1,8 @@
 // The aggregates of one list for one folder key. A tile is a range of edge keys, initially that of
 // a few blocks. Tiles and the gaps between them are the leaves of a tree whose inner nodes hold the
 // merged aggregates of their children. It is independent of the list's own tree.
+// Tiles that change, and that every read takes whole, are joined, so that a change and a read touch
+// few aggregates. See journal/design/joined-tiles.md.
 #pragma once
 
 #include <absl/container/inlined_vector.h>
@@ -34,6 +36,9 @@ struct TileNode {
   std::int32_t drift = 0;
   // The node has an unsupported edge, or its aggregate would be too large.
   bool is_unsupported = false;
+  bool is_joined = false;  // The tile consists of several, so a read splits it and never scans it.
+  bool is_pinned = false;  // The tile is never joined: a read has scanned it, or it is the last.
+  std::uint8_t change_count = 0;  // Of a tile since it was built or joined; it saturates.
 };
 
 class TileTree {
@@ -54,6 +59,9 @@ class TileTree {
   void insert_tile(TileNode tile, const EdgeKey& end_key);
   // Turns the leaf of `path` into a gap; with `includes_predecessor`, also a sibling before it.
   void erase_tile(const Path& path, bool includes_predecessor = false);
+  // Called after each change of the tile of `path`. It may join the tile and its next sibling, if
+  // they have at most `max_row_count` rows.
+  void join_tiles(const Path& path, int max_row_count, WorkBudget& budget);
   // Gives the inner node `node` an aggregate, if all of its children have one.
   void merge_children(TileNode& node, EdgeFolder& folder, WorkBudget& budget);
   // Frees tiles from the last to the first. Returns true once none is left.
@@ -67,6 +75,8 @@ class TileTree {
 
   TileNode root_;
   std::size_t byte_count_ = 0;
+  // The rows of erased joined tiles that later changes have not yet amortized. Joins wait for that.
+  std::int64_t rebuilt_row_count_ = 0;
 };
 
 }  // namespace epochgraph::graph_internal

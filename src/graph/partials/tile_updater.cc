@@ -14,6 +14,8 @@ using Verdict = EdgeFolder::Verdict;
 constexpr std::size_t kMinTileBlockCount = 2;
 constexpr std::size_t kMaxTileBlockCount = 32;
 constexpr std::size_t kMaxBytesPerBlock = 512;
+// Splitting a joined tile of this many full blocks takes under a millisecond.
+constexpr int kMaxJoinedBlockCount = 256;
 // A tile is built in one step, so it counts as unsupported beyond this work.
 constexpr WorkBudget kMaxBuildWork = 100'000;
 constexpr WorkBudget kEvaluationCost = 8;
@@ -93,6 +95,7 @@ bool TileUpdater::apply_changes(const RowChangeLog& log, WorkBudget& budget) {
 
 void TileUpdater::apply_change(const RowChange& change, WorkBudget& budget) {
   charge_work(budget, kPathCost);
+  tile_set_.warming_schedule.count_change();
   const TileTree::Path path = tile_set_.tree.find_path(change.id.key);
   TileNode& tile = path.get_leaf();
   if (tile.is_gap()) return;
@@ -101,11 +104,14 @@ void TileUpdater::apply_change(const RowChange& change, WorkBudget& budget) {
   tile.drift += change.is_removal && !tile.is_unsupported ? -1 : 1;
   const bool is_underfull = 4 * tile.drift < -3 * tile.row_count;
   const bool is_overfull = 2 * tile.drift > tile.row_count;
-  const bool is_small = std::cmp_less(tile.row_count + tile.drift,
-                                      get_max_row_count(read_.get_layout().get_column_count()) / 2);
+  const auto block_row_count =
+      static_cast<int>(get_max_row_count(read_.get_layout().get_column_count()));
+  const bool is_small = tile.row_count + tile.drift < block_row_count / 2;
   if (is_underfull || is_overfull ||
       (!tile.is_unsupported && !update_aggregates(path, change, budget))) {
     tile_set_.tree.erase_tile(path, is_underfull && is_small);
+  } else {
+    tile_set_.tree.join_tiles(path, kMaxJoinedBlockCount * block_row_count, budget);
   }
 }
 
@@ -167,6 +173,7 @@ void TileUpdater::build_tile(const EdgeKey& begin_key, const EdgeKey& gap_end, W
   charge_work(budget, 2 * kPathCost);
   has_built_tiles_ = true;
   if (tile.is_unsupported) tile.aggregate.reset();
+  tile.is_pinned = end_key == kMaxEdgeKey;  // Appended rows soon make it overfull.
   tile_set_.tree.insert_tile(std::move(tile), end_key);
 }
 

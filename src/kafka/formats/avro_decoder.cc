@@ -1,5 +1,7 @@
 // libavro reads a message into a tree of this file's nodes. Its own generic values would allocate
 // whatever a count in the message claims, and would recurse as deeply as the message does.
+#include <absl/container/inlined_vector.h>
+
 #include <cstring>
 #include <memory_resource>
 
@@ -164,6 +166,20 @@ Value convert_variable_scale_decimal(const Node& record) {
   return convert_decimal(record.last_child->bytes, record.first_child->integer);
 }
 
+Value convert_node(const Node& node, const MessageProjection& projection);
+
+Value convert_selected_fields(const Node& record, const MessageProjection& projection) {
+  absl::InlinedVector<const Node*, 64> fields;
+  for (const Node* child = record.first_child; child != nullptr; child = child->next_sibling)
+    fields.push_back(child);
+  return projection.build_selected_map(
+      [&](std::string_view name, const MessageProjection& field) -> std::optional<Value> {
+        const auto entry = record.type->field_indexes.find(name);
+        if (entry == record.type->field_indexes.end()) return std::nullopt;
+        return convert_node(*fields[entry->second], field);
+      });
+}
+
 Value convert_node(const Node& node, const MessageProjection& projection) {
   const AvroType& type = *node.type;
   switch (avro_typeof(type.schema)) {
@@ -196,6 +212,8 @@ Value convert_node(const Node& node, const MessageProjection& projection) {
     case AVRO_RECORD:
     case AVRO_MAP: {
       if (type.is_variable_scale_decimal) return convert_variable_scale_decimal(node);
+      if (is_avro_record(type.schema) && !projection.is_whole())
+        return convert_selected_fields(node, projection);
       MapBuilder map;
       std::size_t index = 0;
       for (const Node* child = node.first_child; child != nullptr; child = child->next_sibling) {

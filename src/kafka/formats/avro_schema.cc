@@ -78,6 +78,7 @@ const AvroType* AvroSchema::add_type(avro_schema_t schema, element json) {
       if (avro_schema_record_field_get_index(schema, name) != index)
         throw_error(kInvalid, "the Avro schema repeats the field {}", name);
       type.names.emplace_back(name);
+      type.field_indexes.emplace(name, index);
       type.children.push_back(add_type(avro_schema_record_field_get_by_index(schema, index),
                                        get_part(json["fields"].at(index)["type"])));
     }

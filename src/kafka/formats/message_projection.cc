@@ -45,10 +45,7 @@ Value MessageProjection::convert_json(simdjson::dom::element json) const {
   simdjson::dom::object object;
   if (is_whole_ || json.get(object) != simdjson::SUCCESS)
     return get_or_throw(convert_json_to_value(json));
-  std::vector<MapEntry> entries;
-  entries.reserve(fields_.size());
-  for (const MessageProjection& field : fields_) entries.push_back({field.name_, Value()});
-  absl::InlinedVector<bool, kMaxLinearFieldCount> is_present(fields_.size());
+  absl::InlinedVector<std::optional<Value>, kMaxLinearFieldCount> values(fields_.size());
   std::size_t byte_count = 0;
   for (const auto [name, value] : object) {
     const auto field =
@@ -56,16 +53,13 @@ Value MessageProjection::convert_json(simdjson::dom::element json) const {
             ? std::ranges::find(fields_, name, &MessageProjection::name_)
             : std::ranges::lower_bound(fields_, name, std::less<>(), &MessageProjection::name_);
     if (field == fields_.end() || field->name_ != name) continue;
-    const auto index = static_cast<std::size_t>(field - fields_.begin());
-    is_present[index] = true;
-    Value& converted = entries[index].value;
+    std::optional<Value>& converted = values[field - fields_.begin()];
     converted = field->convert_json(value);
-    check_value_size(byte_count += converted.get_byte_size());
+    check_value_size(byte_count += converted->get_byte_size());
   }
-  for (std::size_t index = entries.size(); index-- > 0;) {
-    if (!is_present[index]) entries.erase(entries.begin() + static_cast<std::ptrdiff_t>(index));
-  }
-  return Value::make_map(std::move(entries));
+  return build_selected_map([&](std::string_view, const MessageProjection& field) {
+    return std::move(values[&field - fields_.data()]);
+  });
 }
 
 }  // namespace epochgraph

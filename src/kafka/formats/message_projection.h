@@ -5,6 +5,7 @@
 
 #include <simdjson.h>
 
+#include <optional>
 #include <string>
 #include <vector>
 
@@ -17,9 +18,26 @@ class MessageProjection {
   // The result is valid until the next call on this object.
   MessageProjection& add_field(std::string_view name);
   void select_whole_value() { is_whole_ = true; }
+  bool is_whole() const { return is_whole_; }
   static const MessageProjection& get_whole();
   // Returns nullptr if no expression reads the field.
   const MessageProjection* find_field(std::string_view name) const;
+
+  // Builds the map of the selected fields, without sorting. `convert_field(name, projection)`
+  // returns nullopt for an absent one. Requires !is_whole(). Throws ErrorException.
+  template <typename Function>
+  Value build_selected_map(const Function& convert_field) const {
+    std::vector<MapEntry> entries;
+    entries.reserve(fields_.size());
+    std::size_t byte_count = 0;
+    for (const MessageProjection& field : fields_) {
+      std::optional<Value> value = convert_field(std::string_view(field.name_), field);
+      if (!value) continue;
+      check_value_size(byte_count += value->get_byte_size());
+      entries.push_back({field.name_, *std::move(value)});
+    }
+    return Value::make_map(std::move(entries));
+  }
 
   // Omits a selected field that `json` lacks. Throws ErrorException.
   Value convert_json(simdjson::dom::element json) const;

@@ -151,8 +151,13 @@ std::uint32_t Pipeline::apply_operator(const ScanNodesOperator& scan, std::uint3
 const Snapshot* Pipeline::find_copy_snapshot() {
   LocalPartitions& partitions = *context_.partitions;
   const PartitionId target = partitions.get_target();
-  const Snapshot* snapshot =
-      partitions.try_find_snapshot(context_.plan->partition_groups[target.value]);
+  const auto& groups = context_.plan->partition_groups;
+  const Snapshot* snapshot = partitions.try_find_snapshot(groups[target.value]);
+  // Writers hold few latches at a time, and every partition has the copied values.
+  for (std::uint32_t offset = 0; snapshot == nullptr && offset < groups.size(); ++offset) {
+    snapshot = partitions.try_find_snapshot(
+        PartitionId(static_cast<std::uint32_t>((target.value + offset) % groups.size())));
+  }
   return snapshot != nullptr ? snapshot : partitions.find_snapshot(target);
 }
 

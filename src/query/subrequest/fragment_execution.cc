@@ -3,6 +3,7 @@
 #include "base/codec.h"
 #include "base/query_isolation.h"
 #include "cypher/value/zone_usage.h"
+#include "graph/partials/warming_schedule.h"
 #include "model/value_limits.h"
 #include "query/execution/group_table.h"
 #include "query/execution/pipeline.h"
@@ -76,7 +77,9 @@ class FragmentExecution::Implementation final : public PipelineHost {
     while (!is_done_ && remaining_budget_ > 0 && !is_blocked()) {
       const WorkBudget step_budget = std::min(remaining_budget_, kPageCheckInterval);
       context_.begin_slice(step_budget);
+      const std::uint64_t warming_request_count = thread_warming_request_count;
       run_guarded([&] { run_step(); });
+      requests_warming_ |= thread_warming_request_count != warming_request_count;
       remaining_budget_ -= step_budget - context_.budget;
       if (!is_done_ && pipeline_.get_scheduler().is_stalled()) return true;
     }
@@ -89,7 +92,7 @@ class FragmentExecution::Implementation final : public PipelineHost {
   std::vector<PrefetchKey>& get_batch_keys() { return batch_keys_; }
 
   void clear() {
-    is_done_ = false;
+    is_done_ = requests_warming_ = false;
     decline_reason_.reset();
     if (!zone_usage_.is_empty()) zone_usage_ = {};
     reset_buffer(reply_);
@@ -117,6 +120,8 @@ class FragmentExecution::Implementation final : public PipelineHost {
   const Error* find_decline_reason() const { return decline_reason_.get(); }
   std::string_view get_reply() const { return reply_; }
   std::uint64_t get_edge_count() const { return context_.edge_count; }
+  bool requests_warming() const { return requests_warming_; }
+  std::string_view get_query_text() const { return plan_->text; }
 
  private:
   enum class Phase : std::uint8_t { kLoading, kRunning, kSelectingGroups, kEncoding, kFreeing };
@@ -442,6 +447,7 @@ class FragmentExecution::Implementation final : public PipelineHost {
   std::string sink_rows_;  // The end of the reply, if there is no `sink_`.
   bool is_done_ = false;
   bool is_reusable_ = true;
+  bool requests_warming_ = false;
   std::unique_ptr<Error> decline_reason_;
 };
 
@@ -494,6 +500,17 @@ const Error* FragmentExecution::find_decline_reason() const {
 }
 std::uint64_t FragmentExecution::get_edge_count() const {
   return implementation_->get_edge_count();
+}
+bool FragmentExecution::requests_warming() const { return implementation_->requests_warming(); }
+std::string FragmentExecution::add_query_text(std::string_view request) const {
+  ByteReader reader(request);
+  RequestHeader header = decode_request_header(reader);
+  header.text = implementation_->get_query_text();
+  std::string result;
+  ByteWriter writer(result);
+  encode_request_header(writer, header);
+  writer.write_raw(reader.get_remaining());
+  return result;
 }
 std::string_view FragmentExecution::get_reply() const { return implementation_->get_reply(); }
 void FragmentExecution::clear() {

@@ -79,6 +79,11 @@ class FragmentExecution {
   const Error* find_decline_reason() const;
   // The edges that the sub-request has read so far.
   std::uint64_t get_edge_count() const;
+  // After run() returned true. True if the other replicas should repeat the sub-request; see
+  // graph/partials/warming_schedule.h.
+  bool requests_warming() const;
+  // Requires requests_warming(). Returns `request`, which start() got, with the text of its query.
+  std::string add_query_text(std::string_view request) const;
   // After run() returned true. Valid until start() or clear().
   std::string_view get_reply() const;
   // Releases the plan, the rows and large buffers.

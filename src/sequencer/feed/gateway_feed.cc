@@ -35,7 +35,7 @@ void GatewayFeed::add_subscription(ServerId gateway, const FeedSubscribe& reques
 
 void GatewayFeed::expedite_update(ServerId gateway) {
   const auto found = subscriptions_.find(gateway);
-  if (found != subscriptions_.end()) found->second.awaited_epoch = history_.get_last_epoch();
+  if (found != subscriptions_.end()) found->second.is_expedited = true;
 }
 
 void GatewayFeed::set_health(ClusterHealth health) {
@@ -64,6 +64,8 @@ void GatewayFeed::send_updates(Epoch closed_epoch, const LeaderHint& hint, bool 
     base_.reset();
   bool has_sent_base = false;
   for (auto& [gateway, subscription] : subscriptions_) {
+    if (std::exchange(subscription.is_expedited, false))
+      subscription.awaited_epoch = history_.get_last_epoch();
     if (subscription.epoch > history_.get_last_epoch()) continue;
     if (!is_update_due(subscription, closed_epoch, is_save_pending) ||
         context_.messenger.get_network().get_queued_bytes(gateway) >= kMaxQueuedBytes) {

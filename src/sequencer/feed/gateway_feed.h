@@ -24,7 +24,8 @@ class GatewayFeed {
   // or close briefly waits for the next change of the saved epoch, because no query reads it
   // before. A new catalog does not wait.
   void send_updates(Epoch closed_epoch, const LeaderHint& hint, bool is_save_pending);
-  // A request at `gateway` waits for the epochs that are committed now.
+  // A request at `gateway` waits for the epochs that are committed now. The history may lack some
+  // until the next call of send_updates.
   void expedite_update(ServerId gateway);
 
  private:
@@ -37,6 +38,7 @@ class GatewayFeed {
     std::uint64_t health_version = 0;
     MonotonicTime send_time = MonotonicTime::min();  // Of the last update.
     Epoch awaited_epoch;                             // See expedite_update.
+    bool is_expedited = false;                       // Since the last call of send_updates.
   };
 
   bool is_update_due(const Subscription& subscription, Epoch closed_epoch,

@@ -135,7 +135,8 @@ void ServerLoad::update_repair(PartitionId partition) {
 
 Status ServerLoad::check_repair(PartitionId partition) const {
   const auto entry = repairs_.find(partition);
-  if (entry == repairs_.end()) return {};
+  // A complete repair is removed only once the flush of all partitions has ended.
+  if (entry == repairs_.end() || has_all_runs(partition)) return {};
   const Status& status = entry->second.get_store_status();
   if (!status && !is_retryable(status.get_error().code)) return status;
   const format::RunTotals& stored = store_.find_runs(partition)->totals;

@@ -136,6 +136,10 @@ void LogFollower::suspect_member(PartitionId partition) {
   }
 }
 
+bool LogFollower::has_caught_up_subscription() const {
+  return std::ranges::any_of(subscriptions_, &Subscription::is_caught_up);
+}
+
 void LogFollower::append_progress(ProgressReport& report, ReportReceivers& receivers) const {
   for (const auto& subscription : subscriptions_) subscription->append_progress(report, receivers);
 }

@@ -42,6 +42,7 @@ class LogFollower {
   void handle_wal_sync();
   // Called when a read has waited in vain for an epoch of `partition`.
   void suspect_member(PartitionId partition);
+  bool has_caught_up_subscription() const;
   // Adds the subscriptions to `report`, and their members to `members`.
   void append_progress(ProgressReport& report, ReportReceivers& receivers) const;
 

@@ -8,6 +8,9 @@
 namespace epochgraph::storage {
 namespace {
 
+// A larger read has too many rows to be worth repeating for one list.
+constexpr std::size_t kMaxWarmingPayloadBytes = 16 << 10;
+
 Result<std::uint64_t> count_suppressed_upserts(const Snapshot& snapshot, std::string_view request) {
   const Result<SuppressionLookup> lookup = decode_from_string<SuppressionLookup>(request);
   RETURN_IF_ERROR(lookup);
@@ -54,10 +57,17 @@ Status ReadExecution::begin_read(const AcceptedRead& read, ReaderPin pin,
 }
 
 void ReadExecution::detach_read() {
-  if (slice_count_ == 0 && owned_payload_.empty()) {
+  if ((slice_count_ == 0 || get_payload_bytes() <= kMaxWarmingPayloadBytes) &&
+      owned_payload_.empty()) {
     owned_payload_ = read_.request.payload;
     read_.request.payload = owned_payload_;
   }
+}
+
+std::optional<std::string> ReadExecution::make_warming_payload() const {
+  if (!fragment_.requests_warming() || get_payload_bytes() > kMaxWarmingPayloadBytes)
+    return std::nullopt;
+  return fragment_.add_query_text(read_.request.payload);
 }
 
 bool ReadExecution::run_slice(WorkBudget work_budget) {

@@ -53,6 +53,8 @@ class ReadExecution final : private PartitionProvider {
     return read_.request.kind == ReadKind::kQuery ? fragment_.get_reply() : encoded_reply_;
   }
   const Error* find_decline_reason() const { return fragment_.find_decline_reason(); }
+  // Of a complete read: what the other replicas should run to keep their stored aggregates current.
+  std::optional<std::string> make_warming_payload() const;
   const Catalog& get_catalog() const { return *catalog_; }
   std::size_t get_payload_bytes() const { return read_.request.payload.size(); }
   // True if the last slice ended early, at a write latch. Such a slice does not count.

@@ -15,6 +15,11 @@ constexpr std::size_t kLargeReplyBytes = 64 << 10;
 // In slices: about a millisecond.
 constexpr std::uint64_t kMinReportInterval = 16;
 constexpr std::uint64_t kReportsPerDoubling = 8;
+// A warming read that times out leaves its work to the next one.
+constexpr std::chrono::microseconds kWarmingTimeout = 2s;
+// A longer read does much besides using stored aggregates, which no replica should repeat.
+constexpr std::int64_t kMaxWarmingSliceCount = 128;
+constexpr std::size_t kMaxWarmingQueuedBytes = 1 << 20;
 
 ReadReply make_result(const ReadExecution& execution, std::string_view payload) {
   ReadReply reply{.payload = payload};
@@ -45,6 +50,31 @@ void ReadReplier::send_result(const ReadExecution& execution,
     send_error(read, ReadStatus::kQueryError, status.get_error());
   } else if (!try_forward_rows(execution)) {
     send_reply(read, make_result(execution, execution.get_reply()), local_handler);
+  }
+  send_warming_reads(execution);
+}
+
+void ReadReplier::send_warming_reads(const ReadExecution& execution) {
+  const ReadRequest& original = execution.get_read().request;
+  // A warming read is a background read, so it causes no further one.
+  if (original.priority != ReadPriority::kInteractive ||
+      execution.get_slice_count() > kMaxWarmingSliceCount) {
+    return;
+  }
+  const std::optional<std::string> payload = execution.make_warming_payload();
+  if (!payload) return;
+  ReadRequest request = original;
+  request.timeout = kWarmingTimeout;
+  request.priority = ReadPriority::kBackground;
+  request.payload = *payload;
+  // A branch without a route sends no message, so no gateway cancels it.
+  request.forwarding = ReadForwarding{.branch_id = 1};
+  for (const ServerId server :
+       execution.get_catalog().topology.partitions[request.partition.value].replicas) {
+    if (server != context_.server_id &&
+        context_.messenger.get_network().get_queued_bytes(server) < kMaxWarmingQueuedBytes) {
+      context_.messenger.send_message(server, request);
+    }
   }
 }
 

@@ -41,6 +41,8 @@ class ReadReplier {
   Status check_reply_memory(const ReadExecution& execution) const;
   // Returns false, and sends nothing, if the rows of the result must go through the gateway.
   bool try_forward_rows(const ReadExecution& execution);
+  // Makes the partition's other replicas repeat the read in the background, if it requests that.
+  void send_warming_reads(const ReadExecution& execution);
   AppliedEpoch find_applied_epoch(PartitionId partition);
   // Sets the ids and the applied epoch of `reply`.
   void send_reply(const AcceptedRead& read, ReadReply reply,

@@ -302,8 +302,8 @@ bool ReadService::wait_for_plan(const AcceptedRead& read, const CatalogPtr& cata
 }
 
 void ReadService::hold_read(const AcceptedRead& read) {
-  if (read.request.is_branch() || held_reads_.size() >= kMaxHeldReads ||
-      held_bytes_ >= kMaxHeldBytes) {
+  if ((read.request.is_branch() && read.request.priority == ReadPriority::kInteractive) ||
+      held_reads_.size() >= kMaxHeldReads || held_bytes_ >= kMaxHeldBytes) {
     replier_.send_refusal(read, ReadStatus::kNotYetApplied);
     return;
   }

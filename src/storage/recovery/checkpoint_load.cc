@@ -21,6 +21,8 @@ constexpr std::size_t kMaxRegionsPerTask = 16;
 constexpr std::size_t kMaxSpareRegionCount = 2 * kMaxRegionTaskCount * kMaxRegionsPerTask;
 // Without the indexes. A node without properties takes this many times its size in the file.
 constexpr std::uint64_t kGraphBytesPerFileByte = 8;
+// A parallel load buffers each node with all its edges, up to those of an unsplit hub.
+constexpr std::uint64_t kMaxLoadBufferBytes = std::uint64_t{2} << 30;
 
 // Ownership: its pending tasks keep it alive. `reader_` and `loader_` belong to their tasks.
 class CheckpointLoad : public std::enable_shared_from_this<CheckpointLoad> {
@@ -149,6 +151,10 @@ class CheckpointLoad : public std::enable_shared_from_this<CheckpointLoad> {
 };
 
 }  // namespace
+
+std::uint64_t estimate_load_bytes(std::uint64_t file_bytes) {
+  return 2 * file_bytes + std::min(kMaxLoadBufferBytes, 5 * file_bytes);
+}
 
 void start_checkpoint_load(StorageContext& context, std::string path,
                            std::optional<std::size_t> load_count, Task on_wait,

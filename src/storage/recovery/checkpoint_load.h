@@ -21,6 +21,9 @@ struct LoadedCheckpoint {
 
 using CheckpointLoadHandler = absl::AnyInvocable<void(Result<LoadedCheckpoint>)>;
 
+// An upper estimate of a replica's memory and of the buffers of its load on several threads.
+std::uint64_t estimate_load_bytes(std::uint64_t file_bytes);
+
 // Calls `handler` once, from a later task. `load_count` loads run at once, and share the CPUs.
 // Without it, the load uses one thread and as little memory as possible. While the next batch does
 // not fit in memory, the load waits, and calls `on_wait` periodically.

@@ -4,6 +4,9 @@
 
 #include <algorithm>
 
+#include "io/thread_scheduling.h"
+#include "storage/recovery/parallel_replay.h"
+
 namespace epochgraph::storage {
 namespace {
 
@@ -33,6 +36,7 @@ Checkpointer::Checkpointer(StorageContext& context, const ReplicaSet& replica_se
     : context_(context),
       replica_set_(replica_set),
       wal_(wal),
+      cpu_count_(count_available_cpus()),
       rate_limiter_(context.settings.checkpoint_bytes_per_second),
       threshold_percent_(draw_threshold_percent(context.loop)),
       earliest_start_time_(context.loop.get_time()),
@@ -60,13 +64,43 @@ std::uint64_t Checkpointer::get_max_wal_bytes() const {
          replica_set_.get_replicas().size();
 }
 
-// The other half of the maximum is for the random factor and the WAL's growth during the round.
-std::uint64_t Checkpointer::get_wal_threshold_bytes() const {
+std::uint64_t Checkpointer::compute_proportional_wal_bytes() const {
   const StorageSettings& settings = context_.settings;
-  const std::uint64_t proportional_bytes = std::max(
+  return std::max(
       compute_graph_bytes() * static_cast<std::uint64_t>(settings.checkpoint_wal_percent) / 100,
       static_cast<std::uint64_t>(settings.checkpoint_min_wal_bytes));
-  return std::min(proportional_bytes, get_max_wal_bytes() / 2) * threshold_percent_ / 100;
+}
+
+// The other half of the maximum is for the random factor and the WAL's growth during the round.
+std::uint64_t Checkpointer::get_wal_threshold_bytes() const {
+  return std::min(compute_proportional_wal_bytes(), get_max_wal_bytes() / 2) * threshold_percent_ /
+         100;
+}
+
+void Checkpointer::update_replay_credit(const WalSizes& sizes) {
+  const auto& replicas = replica_set_.get_replicas();
+  double speedup = replicas.empty() ? 1 : ShardedApplier::kMaxShardCount;
+  for (const auto& [partition, replica] : replicas) {
+    const std::uint32_t thread_count = count_replay_threads(
+        context_.settings, replica->get_checkpoint_graph_bytes(), cpu_count_ / replicas.size());
+    // Before that version, the server may return to a release that replays on one thread.
+    const bool is_parallel =
+        thread_count > 1 &&
+        replica->lock_partition()->get_latest_snapshot().get_catalog()->cluster_version >=
+            kFourthClusterVersion;
+    speedup = std::min(
+        speedup, is_parallel ? replica->get_replay_estimate().compute_speedup(thread_count) : 1);
+  }
+  const std::uint64_t proportional_bytes = speedup > 1 ? compute_proportional_wal_bytes() : 0;
+  const auto limit_bytes = static_cast<double>(
+      proportional_bytes - std::min(proportional_bytes, get_max_wal_bytes() / 2));
+  // The random factor is from 0.9 to 1, so that servers do not write at the same time.
+  const auto credit_bytes = static_cast<std::uint64_t>(
+      std::min(static_cast<double>(get_max_wal_bytes()) * (speedup - 1), limit_bytes) *
+      static_cast<double>(350 + threshold_percent_) / 500);
+  // The part that is used remains, so that a lower estimate makes no round overdue.
+  replay_credit_bytes_ =
+      std::max(credit_bytes, std::min(replay_credit_bytes_, sizes.releasable_bytes));
 }
 
 Checkpointer::WalSizes Checkpointer::compute_wal_sizes() const {
@@ -146,7 +180,8 @@ void Checkpointer::check_wal_size() {
   if (!context_.disk.has_room(DiskPriority::kOptional)) trim_wal();
   const WalSizes sizes = compute_wal_sizes();
   const bool needs_space = is_disk_short(sizes);
-  is_overdue_ = needs_space || sizes.releasable_bytes > get_max_wal_bytes();
+  if (!producer_ && remaining_partitions_.empty()) update_replay_credit(sizes);
+  is_overdue_ = needs_space || sizes.releasable_bytes > get_max_wal_bytes() + replay_credit_bytes_;
   rate_limiter_.set_suspended(is_behind_schedule());
   if (producer_) return;
   const bool is_waiting = context_.loop.get_time() < earliest_start_time_;
@@ -155,7 +190,7 @@ void Checkpointer::check_wal_size() {
     return;
   }
   const bool is_wal_large =
-      sizes.releasable_bytes > get_wal_threshold_bytes() &&
+      sizes.releasable_bytes > get_wal_threshold_bytes() + replay_credit_bytes_ &&
       sizes.releasable_bytes >= kMinReleasableBytesPerRetainedByte * sizes.retained_bytes;
   is_repair_round_ = !is_waiting && can_repair_damage();
   if (is_repair_round_) damaged_position_.reset();
@@ -170,7 +205,7 @@ bool Checkpointer::is_behind_schedule() const {
   const auto get_growth = [&](std::uint64_t wal_bytes) {
     return static_cast<double>(wal_bytes - std::min(wal_bytes, round_.start_wal_bytes));
   };
-  const double allowance = get_growth(get_max_wal_bytes());
+  const double allowance = get_growth(get_max_wal_bytes() + replay_credit_bytes_);
   const double slack = allowance * kScheduleSlack;
   return static_cast<double>(round_.written_bytes) * (allowance - slack) <
          static_cast<double>(round_.graph_bytes) *
@@ -181,6 +216,8 @@ void Checkpointer::start_round() {
   // A node that has just lost its last replica may still have a large WAL.
   if (replica_set_.get_replicas().empty()) return;
   round_ = {compute_wal_sizes().releasable_bytes, compute_graph_bytes()};
+  // A round holds back the horizon, so an early one must not spread over the unused credit.
+  replay_credit_bytes_ = std::min(replay_credit_bytes_, round_.start_wal_bytes);
   threshold_percent_ = draw_threshold_percent(context_.loop);
   for (const auto& [partition, replica] : replica_set_.get_replicas()) {
     remaining_partitions_.push_back(partition);
@@ -303,7 +340,7 @@ void Checkpointer::trim_wal() {
     needed_position = std::min(needed_position, replica->get_checkpoint().wal_position);
   }
   // The WAL grows by about the threshold until the next trim.
-  wal_.trim_to(needed_position, get_wal_threshold_bytes());
+  wal_.trim_to(needed_position, get_wal_threshold_bytes() + replay_credit_bytes_);
 }
 
 }  // namespace epochgraph::storage

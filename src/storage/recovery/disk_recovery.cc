@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <iterator>
 
+#include "io/thread_scheduling.h"
 #include "storage/log/logged_epoch.h"
 #include "storage/recovery/wal_prefix_release.h"
 #include "storage/scheduling.h"
@@ -12,22 +13,17 @@
 namespace epochgraph::storage {
 namespace {
 
-constexpr std::size_t kReplayBatchBytesPerReplica = std::size_t{4} << 20;
+constexpr std::size_t kReplayBatchBytesPerThread = std::size_t{4} << 20;
 constexpr std::size_t kMaxReplayBatchBytes = std::size_t{64} << 20;
 // A batch is copied while it is read, and its empty epochs are larger in memory.
 constexpr std::uint64_t kSpareBytesPerBatchByte = 16;
 constexpr int kStepsPerSlice = 16;
 constexpr Duration kLatchRetryDelay = 50us;
+// Dividing a node and joining it again takes about as long as the replay of this many bytes.
+constexpr std::uint64_t kMinParallelWalBytesPerNode = 8;
 // For the growth by one batch.
 constexpr std::size_t kSpareRegionCount = 4;
 constexpr std::uint64_t kMinSpareBytesForRegions = 16 * kSpareRegionCount * MemoryRegion::kBytes;
-// A parallel load buffers each node with all its edges, up to those of an unsplit hub.
-constexpr std::uint64_t kMaxLoadBufferBytes = std::uint64_t{2} << 30;
-
-// An upper estimate of a replica's memory and of the buffers of its load.
-std::uint64_t estimate_load_bytes(std::uint64_t file_bytes) {
-  return 2 * file_bytes + std::min(kMaxLoadBufferBytes, 5 * file_bytes);
-}
 
 // The WAL between two releases. It grows with the checkpoints, so that their total size is linear.
 std::uint64_t compute_release_interval(const StorageSettings& settings,
@@ -218,6 +214,8 @@ void DiskRecovery::release_optional_memory() {
 }
 
 void DiskRecovery::publish_replica(const ReplicaPtr& replica) {
+  GRAPH_CHECK(parallel_replays_[replica->get_id()] == nullptr,
+              "partition {} is published during its parallel replay", replica->get_id());
   replica->advance_horizon(replica_set_.get_horizon());
   replica_set_.insert_replica(replica);
   replica_set_.maintain_replica(replica);
@@ -257,6 +255,9 @@ void DiskRecovery::replay_on_loop() {
 }
 
 void DiskRecovery::continue_replay() {
+  const bool has_records = position_.next_index < log_->get_next_index();
+  const bool must_publish = !cursors_.empty() || (!has_records && deferred_checkpoints_.empty());
+  if (must_publish && finish_parallel_replays()) return;
   if (!has_published_replicas_) {
     for (const auto& [partition, replica] : replicas_) replica_set_.attach_shared_state(*replica);
     if (!cursors_.empty() || !context_.memory_guard.has_room_for_indexes())
@@ -268,7 +269,6 @@ void DiskRecovery::continue_replay() {
     }
     return replay_timer_.start_if_idle({});
   }
-  const bool has_records = position_.next_index < log_->get_next_index();
   if (!deferred_checkpoints_.empty() &&
       (!has_records || deferred_checkpoints_.begin()->first < last_batch_->max_epoch)) {
     return load_deferred_checkpoint();
@@ -328,12 +328,15 @@ void DiskRecovery::release_replayed_wal() {
 }
 
 void DiskRecovery::read_wal_records() {
+  std::size_t thread_count = replicas_.size();
+  for (const auto& [partition, replay] : parallel_replays_)
+    thread_count += replay ? replay->get_thread_count() - 1 : 0;
   const std::size_t max_bytes =
       next_release_offset_
-          ? std::min<std::size_t>(kReplayBatchBytesPerReplica, context_.settings.wal_segment_bytes)
-          : std::clamp(std::min(kReplayBatchBytesPerReplica * replicas_.size(),
+          ? std::min<std::size_t>(kReplayBatchBytesPerThread, context_.settings.wal_segment_bytes)
+          : std::clamp(std::min(kReplayBatchBytesPerThread * thread_count,
                                 context_.memory_guard.get_spare_bytes() / kSpareBytesPerBatchByte),
-                       kReplayBatchBytesPerReplica, kMaxReplayBatchBytes);
+                       kReplayBatchBytesPerThread, kMaxReplayBatchBytes);
   run_for_result(
       context_.loop, WorkerQueue::kBulk,
       [log = log_, index = position_.next_index, max_bytes] {
@@ -348,7 +351,6 @@ void DiskRecovery::read_wal_records() {
 
 void DiskRecovery::replay_records(std::vector<std::string> records) {
   const auto epochs = std::make_shared<ReplayBatch>();
-  epochs->replica_count = partitions_.size();
   for (std::string& record : records) {
     position_ = {position_.next_index + 1, position_.byte_offset + record.size()};
     Result<PendingEpoch> pending = decode_logged_epoch(std::move(record), position_);
@@ -377,6 +379,7 @@ void DiskRecovery::replay_records(std::vector<std::string> records) {
     epochs->max_epoch = std::max(epochs->max_epoch, pending->record.epoch.position.epoch);
     epochs->entries.push_back({*std::move(pending), std::move(new_catalog)});
   }
+  epochs->replica_count = partitions_.size();
   epochs->final_horizon = replica_set_.get_horizon();
   last_batch_ = epochs;
   pending_task_count_ = 1;
@@ -387,12 +390,14 @@ void DiskRecovery::replay_records(std::vector<std::string> records) {
 void DiskRecovery::start_replay_tasks(PartitionId partition) {
   ReplayBatch::Cursor& cursor = cursors_[partition];
   if (has_published_replicas_) return;
+  const auto [entry, is_first] = parallel_replays_.try_emplace(partition);
+  if (is_first) entry->second = plan_parallel_replay(replicas_.at(partition));
   const auto keep_regions = [this, partition](std::vector<MemoryRegion>& regions) {
     std::ranges::move(regions, std::back_inserter(spare_regions_[partition]));
   };
   const auto regions = std::make_shared<std::vector<MemoryRegion>>();
-  if (auto entry = spare_regions_.extract(partition)) {
-    *regions = std::move(entry.mapped());
+  if (auto spare = spare_regions_.extract(partition)) {
+    *regions = std::move(spare.mapped());
     if (regions->size() < 2 * kSpareRegionCount &&
         context_.memory_guard.get_spare_bytes() > kMinSpareBytesForRegions * partitions_.size()) {
       ++pending_task_count_;
@@ -409,14 +414,45 @@ void DiskRecovery::start_replay_tasks(PartitionId partition) {
   run_for_result(
       context_.loop, WorkerQueue::kCompute,
       [epochs = last_batch_, regions, replica = replicas_.at(partition), &cursor,
-       &guard = context_.memory_guard] {
+       &guard = context_.memory_guard, parallel = entry->second] {
+        if (parallel) parallel->apply_batch(*epochs, cursor);
+        if (parallel && !parallel->is_finished()) return false;
         return epochs->run_steps(*replica, cursor, guard, *regions);
       },
       [this, partition, keep_regions, regions](bool has_grown) {
+        if (auto& replay = parallel_replays_.at(partition); replay && replay->is_finished())
+          replay.reset();
         if (last_batch_->is_done(cursors_.at(partition))) cursors_.erase(partition);
         if (has_grown || !regions->empty()) keep_regions(*regions);
         finish_replay_task();
       });
+}
+
+std::shared_ptr<ParallelReplay> DiskRecovery::plan_parallel_replay(
+    const ReplicaPtr& replica) const {
+  const StorageSettings& settings = context_.settings;
+  const std::uint32_t thread_count = count_replay_threads(
+      settings, replica->get_checkpoint_graph_bytes(), count_available_cpus() / partitions_.size());
+  const std::uint64_t wal_bytes = log_->get_segment_count() *
+                                  static_cast<std::uint64_t>(settings.wal_segment_bytes) /
+                                  partitions_.size();
+  const bool is_wal_short = settings.replay_threads == 0 &&
+                            wal_bytes < kMinParallelWalBytesPerNode *
+                                            replica->get_partition().get_statistics().node_count;
+  // release_replayed_wal writes checkpoints between two batches.
+  if (thread_count == 1 || is_wal_short || next_release_offset_) return nullptr;
+  return std::make_shared<ParallelReplay>(replica, thread_count, context_.memory_guard);
+}
+
+bool DiskRecovery::finish_parallel_replays() {
+  for (auto& [partition, replay] : parallel_replays_) {
+    if (replay == nullptr) continue;
+    ++pending_task_count_;
+    context_.loop.run_on_worker(
+        WorkerQueue::kCompute, [replay = std::move(replay)] { replay->finish_replay(); },
+        [this] { finish_replay_task(); });
+  }
+  return pending_task_count_ > 0;
 }
 
 void DiskRecovery::finish_replay_task() {

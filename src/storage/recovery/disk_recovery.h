@@ -1,7 +1,7 @@
 // Restarts the replicas from the server's own disk: loads the checkpoints, then replays the WAL,
 // both on workers and for all partitions in parallel. A corrupt file is treated as missing, which
 // leaves an older state for the log or a peer to repair. If a partition has no peer, corruption
-// stops the server instead.
+// stops the server instead. A large replica starts with a ParallelReplay.
 // Each checkpoint has its own copy of the replicated properties. If all copies might not fit in
 // memory, the checkpoints are deferred: each is loaded when the replay passes its epoch, and drops
 // its copy before the next one is loaded.
@@ -18,6 +18,7 @@
 
 #include "storage/hosting_catalog.h"
 #include "storage/recovery/checkpoint_load.h"
+#include "storage/recovery/parallel_replay.h"
 #include "storage/recovery/replay_batch.h"
 #include "storage/replica_set.h"
 #include "storage/scheduling.h"
@@ -55,6 +56,10 @@ class DiskRecovery {
   void read_wal_records();
   void replay_records(std::vector<std::string> records);
   void start_replay_tasks(PartitionId partition);
+  // Null if one thread replays `replica`.
+  std::shared_ptr<ParallelReplay> plan_parallel_replay(const ReplicaPtr& replica) const;
+  // Starts tasks that finish them. Returns false if there is none.
+  bool finish_parallel_replays();
   void finish_replay_task();
   void continue_replay();
   // Makes the replay release the WAL as it goes, if the disk is nearly full.
@@ -81,6 +86,8 @@ class DiskRecovery {
   OwnedTimer replay_timer_;
   // Workers use them, so they join the ReplicaSet only after the replay.
   std::map<PartitionId, ReplicaPtr> replicas_;
+  // Has each replica whose replay has begun. It is null unless that replay is still parallel.
+  std::map<PartitionId, std::shared_ptr<ParallelReplay>> parallel_replays_;
   // Present for a replica that has grown in the replay, which may go on growing.
   std::map<PartitionId, std::vector<MemoryRegion>> spare_regions_;
   std::size_t pending_task_count_ = 0;

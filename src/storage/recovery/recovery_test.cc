@@ -4,6 +4,7 @@
 #include "rpc/transfer_messages.h"
 #include "simulator/file_damage.h"
 #include "storage/recovery/checkpoint_file.h"
+#include "storage/recovery/transfer_source.h"
 #include "storage/storage_test_fixture.h"
 
 namespace epochgraph::storage {
@@ -252,6 +253,14 @@ TEST_F(ParallelCopyTest, ContinuesWithOnePeerIfTheOtherStopsAfterItsOffer) {
   run_workload(600, 1);
   EXPECT_GT(whole_request_count_, 0);
   expect_correct_state(kServer);
+}
+
+TEST(TransferRateTest, OnlyDefaultGrowsWithReplica) {
+  constexpr std::uint64_t kGibibyte = 1 << 30;
+  EXPECT_EQ(compute_transfer_rate({}, kGibibyte), 64 << 20);
+  EXPECT_EQ(compute_transfer_rate({}, 25 * kGibibyte), 160 << 20);
+  EXPECT_EQ(compute_transfer_rate({.transfer_bytes_per_second = 1000}, 25 * kGibibyte), 1000);
+  EXPECT_EQ(compute_transfer_rate({.transfer_bytes_per_second = 0}, 25 * kGibibyte), 0);
 }
 
 TEST_F(RecoveryTest, CopyOnABlockedDiskReportsNoProgress) {

@@ -65,6 +65,7 @@ void ReplicaCopier::start_sections() {
   for (const auto& [id, peer] : offering_peers) {
     if (peer.offer && peer.offer->position.epoch >= newest.position.epoch) newest = *peer.offer;
   }
+  offered_graph_bytes_ = newest.graph_bytes;
   std::vector<ServerId> peers;
   for (const auto& [id, peer] : offering_peers) {
     if (peer.offer && peer.offer->applied_epoch >= newest.position.epoch)
@@ -145,9 +146,9 @@ void ReplicaCopier::handle_batch(const TransferBatch& batch) {
         "copying partition {} at epoch {} from {}", request_.partition, batch.position.epoch,
         source == kSeveralCopySources ? "several servers" : fmt::format("server {}", source));
     position_ = batch.position;
-    sink_ =
-        std::make_shared<TransferSink>(context_, CheckpointHeader{request_.partition, position_},
-                                       section ? std::optional(section->count) : std::nullopt);
+    sink_ = std::make_shared<TransferSink>(
+        context_, CheckpointHeader{request_.partition, position_},
+        section ? std::optional(section->count) : std::nullopt, offered_graph_bytes_);
     handlers_.on_first_batch(position_);
   }
   // The source restarted and took a repeated first request as a new transfer.

@@ -61,6 +61,7 @@ class ReplicaCopier {
   Handlers handlers_;
   std::map<std::uint64_t, OfferingPeer>
       offering_peers_;  // By transfer id, until the first attempt.
+  std::uint64_t offered_graph_bytes_ = 0;
   // The current attempt.
   std::map<std::uint64_t, TransferStream> streams_;  // By transfer id.
   EpochPosition position_;

@@ -1,20 +1,35 @@
 #include "storage/recovery/transfer_sink.h"
 
+#include <algorithm>
 #include <functional>
+
+#include "io/thread_scheduling.h"
+#include "storage/recovery/checkpoint_load.h"
 
 namespace epochgraph::storage {
 namespace {
 
 // The merger may release many chunks at once, and the file's reader charges memory by the batch.
 constexpr std::size_t kMergedBatchBytes = std::size_t{1} << 20;
+constexpr std::uint64_t kMinGraphBytesPerThread = std::uint64_t{256} << 20;
+constexpr std::uint64_t kMaxThreadCount = 8;
+
+// The server's other replicas keep at least half of the CPUs.
+std::size_t count_load_threads(const StorageContext& context, std::uint64_t graph_bytes) {
+  if (estimate_load_bytes(graph_bytes) > context.memory_guard.get_spare_bytes()) return 1;
+  return std::clamp<std::uint64_t>(
+      std::min<std::uint64_t>(graph_bytes / kMinGraphBytesPerThread, count_available_cpus() / 2), 1,
+      kMaxThreadCount);
+}
 
 }  // namespace
 
 TransferSink::TransferSink(StorageContext& context, const CheckpointHeader& header,
-                           std::optional<std::uint32_t> section_count)
+                           std::optional<std::uint32_t> section_count, std::uint64_t graph_bytes)
     : header_(header),
       file_(context.file_system, context.get_checkpoint_directory(), header, &context.disk),
-      loader_({.may_extend_indexes =
+      loader_({.thread_count = count_load_threads(context, graph_bytes),
+               .may_extend_indexes =
                    std::bind_front(&MemoryGuard::try_charge_index_bytes, &context.memory_guard)}) {
   if (section_count) merger_.emplace(*section_count);
 }

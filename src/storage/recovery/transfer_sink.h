@@ -12,9 +12,10 @@ namespace epochgraph::storage {
 
 class TransferSink {
  public:
-  // Without a `section_count`, the batches are those of a whole checkpoint.
+  // Without a `section_count`, the batches are those of a whole checkpoint. `graph_bytes` is the
+  // expected size of the copy, or 0. A large one is loaded on several threads, if memory is ample.
   TransferSink(StorageContext& context, const CheckpointHeader& header,
-               std::optional<std::uint32_t> section_count);
+               std::optional<std::uint32_t> section_count, std::uint64_t graph_bytes);
 
   // `is_last` marks the last batch of all sections, for which this returns the durable partition,
   // and nullptr before. After a failure, each call fails.

@@ -10,8 +10,17 @@ namespace {
 
 // Each session may buffer a batch and delays garbage collection.
 constexpr std::size_t kMaxSessionsPerReplica = 16;
+constexpr double kMaxGraphBytesAtDefaultRate = 10.0 * (1 << 30);
 
 }  // namespace
+
+std::int64_t compute_transfer_rate(const StorageSettings& settings, std::uint64_t graph_bytes) {
+  const std::int64_t rate = settings.transfer_bytes_per_second;
+  if (rate != StorageSettings().transfer_bytes_per_second) return rate;
+  const double factor =
+      std::max(static_cast<double>(graph_bytes) / kMaxGraphBytesAtDefaultRate, 1.0);
+  return static_cast<std::int64_t>(static_cast<double>(rate) * factor);
+}
 
 TransferSource::TransferSource(StorageContext& context, const ReplicaSet& replica_set)
     : context_(context),
@@ -44,6 +53,10 @@ TransferSource::Session* TransferSource::start_session(ServerId sender,
   if (section ? position.epoch != request.min_epoch : position.epoch < request.min_epoch)
     return nullptr;
 
+  std::uint64_t max_graph_bytes = 0;
+  for (const auto& [partition, hosted] : replica_set_.get_replicas())
+    max_graph_bytes = std::max(max_graph_bytes, hosted->get_graph_bytes());
+  rate_limiter_.set_rate(compute_transfer_rate(context_.settings, max_graph_bytes));
   Session& session = sessions_[request.transfer_id];
   session.receiver = sender;
   session.position = position;

@@ -16,6 +16,9 @@
 
 namespace epochgraph::storage {
 
+// The rate limit of a server whose largest replica has `graph_bytes`.
+std::int64_t compute_transfer_rate(const StorageSettings& settings, std::uint64_t graph_bytes);
+
 class TransferSource {
  public:
   TransferSource(StorageContext& context, const ReplicaSet& replica_set);

@@ -7,18 +7,13 @@
 #include "tools/backup/backup_directory.h"
 #include "tools/backup/backup_shards.h"
 #include "tools/backup/backup_snapshot.h"
+#include "tools/backup/export_pages.h"
 #include "tools/json_document.h"
 #include "tools/parallel_tasks.h"
 #include "tools/progress_bar.h"
 
 namespace epochgraph {
 namespace {
-
-constexpr int kMaxAttemptCount = 5;
-
-std::string format_probe_query(Epoch epoch) {
-  return fmt::format(R"({{"query":"RETURN 1","at_epoch":{}}})", epoch);
-}
 
 // Exports one partition after another, a page per step.
 class ExportWorker {
@@ -40,7 +35,8 @@ class ExportWorker {
 
   // Returns the page's entry count.
   std::uint64_t export_page() {
-    const std::string reply = get_or_throw(fetch_page());
+    const std::string reply = fetch_export_page(client_, epoch_, partition_, {section_, cursor_},
+                                                options_.retry_seconds * 1s);
     const ExportPage page = get_or_throw(decode_from_string<ExportPage>(reply));
     file_->append_page(page);
     cursor_ = page.next_cursor;
@@ -52,18 +48,6 @@ class ExportWorker {
   }
 
  private:
-  Result<std::string> fetch_page() {
-    Result<std::string> reply = client_.send_with_retries(
-        {"POST", fmt::format("/v1/backup/export?epoch={}&partition={}", epoch_, partition_),
-         encode_to_string(ExportRequest{section_, cursor_})},
-        options_.retry_seconds * 1s);
-    if (reply || !is_retryable(reply.get_error().code)) return reply;
-    // The only replica that still has an expired epoch may be down, while the others can serve.
-    Result<std::string> probe =
-        client_.send_request({"POST", "/v1/query", format_probe_query(epoch_)});
-    return !probe && probe.get_error().code == ErrorCode::kSnapshotExpired ? probe : reply;
-  }
-
   const BackupOptions& options_;
   ApiClient client_;
   Epoch epoch_;
@@ -73,19 +57,6 @@ class ExportWorker {
   std::unique_ptr<BackupFileWriter> file_;
   std::vector<WrittenFile> finished_files_;
 };
-
-// Those of options.shard.
-std::vector<PartitionId> fetch_partitions(const BackupOptions& options, ApiClient& client) {
-  const JsonDocument status(
-      get_or_throw(client.send_with_retries({"GET", "/v1/status"}, options.retry_seconds * 1s)));
-  const std::size_t partition_count = get_array(status["partitions"]).size();
-  if (partition_count == 0) throw_error(ErrorCode::kUnavailable, "the status lists no partition");
-  std::vector<PartitionId> partitions;
-  for (PartitionId partition; partition.value < partition_count; ++partition) {
-    if (options.shard.has_item(partition.value)) partitions.push_back(partition);
-  }
-  return partitions;
-}
 
 ExportResult export_partitions(const BackupOptions& options, Epoch epoch,
                                const std::vector<PartitionId>& partitions, BackupLease& lease) {
@@ -146,8 +117,9 @@ Epoch prepare_sharded_backup(const BackupOptions& options) {
 ExportResult export_shard(const BackupOptions& options, Epoch epoch) {
   ApiClient client(options.client);
   check_cluster_is_supported(client, options.retry_seconds * 1s);
-  const std::vector<PartitionId> partitions = fetch_partitions(options, client);
-  const FileDescriptor lock_file =
+  const std::vector<PartitionId> partitions =
+      fetch_partitions(client, options.shard, options.retry_seconds * 1s);
+  const std::unique_ptr<DirectoryLock> lock =
       lock_shard_directory(options.directory, epoch, options.shard, partitions);
   BackupLease lease(options.client, epoch, partitions);
   const JsonDocument reply(get_or_throw(client.send_with_retries(
@@ -161,23 +133,17 @@ ExportResult export_shard(const BackupOptions& options, Epoch epoch) {
 BackupResult create_backup(const BackupOptions& options) {
   ApiClient client(options.client);
   check_cluster_is_supported(client, options.retry_seconds * 1s);
-  const std::vector<PartitionId> partitions = fetch_partitions(options, client);
+  const std::vector<PartitionId> partitions =
+      fetch_partitions(client, options.shard, options.retry_seconds * 1s);
   const BackupDirectory directory(options.directory);
 
-  for (int attempt_count = 1;; ++attempt_count) {
+  BackupResult result;
+  repeat_after_expiry([&] {
     directory.remove_unfinished_files();
-    Result<BackupResult> result =
-        catch_error([&] { return copy_newest_epoch(options, client, partitions); });
-    if (result) {
-      directory.remove_lock_file();
-      return *std::move(result);
-    }
-    // A lease does not outlive the restart or the move of a replica.
-    if (result.get_error().code != ErrorCode::kSnapshotExpired || attempt_count == kMaxAttemptCount)
-      get_or_throw(result);
-    get_thread_runtime().print_diagnostic(
-        "The replicas of a partition have restarted or moved; starting over at a newer epoch.");
-  }
+    result = copy_newest_epoch(options, client, partitions);
+  });
+  directory.remove_lock_file();
+  return result;
 }
 
 }  // namespace epochgraph

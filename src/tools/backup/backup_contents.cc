@@ -63,7 +63,7 @@ BackupContents::BackupContents(std::string directory, const BackupManifest& mani
       thread_count_(thread_count),
       shard_(shard),
       schema_(get_or_throw(parse_schema_json(manifest.schema_json))),
-      id_memory_(thread_count * kBytesPerThread) {
+      id_texts_(thread_count * kBytesPerThread) {
   for (const auto& [name, definition_json] : manifest_.sources) {
     get_or_throw(make_restored_source_updates(name, definition_json));
   }
@@ -144,15 +144,9 @@ void BackupContents::process_pages(ExportSection section, Shard shard, std::size
 }
 
 void BackupContents::resolve_endpoint(NodeReference& node) const {
-  if (node.id.type != ScalarType::kString) return;
-  const auto entry = node.id.text.size() == sizeof(IdHashBytes)
-                         ? id_texts_.find(parse_id_hash(node.label, node.id.text))
-                         : id_texts_.end();
-  if (entry == id_texts_.end()) {
-    throw_error(ErrorCode::kDataLoss, "{}: an edge has a {} endpoint that is not in the backup",
-                directory_, schema_.get_label(node.label).name);
-  }
-  node.id.text = entry->second;
+  if (id_texts_.resolve_endpoint(node)) return;
+  throw_error(ErrorCode::kDataLoss, "{}: an edge has a {} endpoint that is not in the backup",
+              directory_, schema_.get_label(node.label).name);
 }
 
 void BackupContents::visit_records(const PageTask& task, RecordVisitor visitor) const {
@@ -187,15 +181,8 @@ void BackupContents::visit_records(const PageTask& task, RecordVisitor visitor) 
   }
 }
 
-std::string_view BackupContents::store_bytes(std::string_view bytes) {
-  auto* copy = static_cast<char*>(id_buffers_.allocate(bytes.size() + 1, 1));
-  std::ranges::copy(bytes, copy);
-  return {copy, bytes.size()};
-}
-
 void BackupContents::verify_page(const PageTask& task) {
-  std::string id_buffer;
-  std::vector<std::pair<NodeKey, std::size_t>> id_sizes;
+  IdTextTable::Batch ids;
   std::string suppressions;
   std::uint64_t suppression_count = 0;
   std::uint64_t record_count = 0;
@@ -207,10 +194,9 @@ void BackupContents::verify_page(const PageTask& task) {
       ++suppression_count;
       return append_record(record, suppressions);
     }
-    if (record.is_edge_operation() || record.node.id.type != ScalarType::kString) return;
-    id_buffer += record.node.id.text;
-    id_sizes.emplace_back(key, record.node.id.text.size());
+    ids.add_record(key, record);
   });
+  id_texts_.add_ids(ids);
 
   const std::lock_guard lock(mutex_);
   max_record_bytes_ = std::max(max_record_bytes_, max_record_bytes);
@@ -220,10 +206,8 @@ void BackupContents::verify_page(const PageTask& task) {
     extra_record_counts_[task.first_entry_index] = record_count - task.entry_count;
   }
   if (suppression_count > 0)
-    suppressions_[task.first_entry_index] = {0, suppression_count, store_bytes(suppressions)};
-  if (id_sizes.empty()) return;
-  ByteReader reader(store_bytes(id_buffer));
-  for (const auto& [key, size] : id_sizes) id_texts_[key] = reader.read_raw(size);
+    suppressions_[task.first_entry_index] = {0, suppression_count,
+                                             id_texts_.store_bytes(suppressions)};
 }
 
 void BackupContents::produce_blocks(const PageTask& task, std::uint64_t first_seq,

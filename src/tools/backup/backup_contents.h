@@ -3,17 +3,15 @@
 // Errors are thrown as ErrorException.
 #pragma once
 
-#include <absl/container/flat_hash_map.h>
 #include <absl/functional/function_ref.h>
 
 #include <map>
-#include <memory_resource>
 #include <mutex>
 #include <string>
 
 #include "model/record.h"
 #include "tools/backup/backup_files.h"
-#include "tools/backup/spilling_memory_resource.h"
+#include "tools/backup/id_text_table.h"
 #include "tools/shard.h"
 
 namespace epochgraph {
@@ -60,9 +58,6 @@ class BackupContents {
     std::uint64_t entry_count = 0;
     std::vector<StoredPage> pages;
   };
-  using IdTextMap = absl::flat_hash_map<
-      NodeKey, std::string_view, absl::Hash<NodeKey>, std::equal_to<>,
-      std::pmr::polymorphic_allocator<std::pair<const NodeKey, std::string_view>>>;
   using RecordVisitor = absl::FunctionRef<void(const NodeKey& node_key, const Record& record)>;
 
   // A task has one page, and more until it has `min_task_bytes` of entries.
@@ -75,8 +70,6 @@ class BackupContents {
                       BlockConsumer consumer) const;
   void resolve_endpoint(NodeReference& node) const;
   void verify_page(const PageTask& task);
-  // Requires mutex_. The copy lasts as long as this object.
-  std::string_view store_bytes(std::string_view bytes);
   // `entry_index` is at the start or the end of a page.
   std::uint64_t count_records_before(std::uint64_t entry_index) const;
 
@@ -85,10 +78,8 @@ class BackupContents {
   std::size_t thread_count_;
   Shard shard_;
   Schema schema_;
+  IdTextTable id_texts_;
   std::mutex mutex_;  // Guards the members below while the constructor fills them.
-  SpillingMemoryResource id_memory_;
-  std::pmr::monotonic_buffer_resource id_buffers_{&id_memory_};
-  IdTextMap id_texts_{IdTextMap::allocator_type(&id_memory_)};
   // By the first entry index of each page with a split entry: records minus entries, of that page
   // during the verification, and afterwards of all pages up to it.
   std::map<std::uint64_t, std::uint64_t> extra_record_counts_;

@@ -1,11 +1,12 @@
 // The exclusive right to write a backup into one directory. Errors are thrown as ErrorException.
 #pragma once
 
+#include <optional>
 #include <string>
 #include <string_view>
 #include <vector>
 
-#include "io/file_descriptor.h"
+#include "tools/directory_lock.h"
 
 namespace epochgraph {
 
@@ -17,11 +18,6 @@ inline constexpr std::string_view kShardManifestPrefix = "shard-";
 // True for the files that a backup writes before its manifest, the lock file included.
 bool is_unfinished_backup_file(std::string_view name);
 
-// Locks the partitions `indexes` of the backup in `path`, or all of it if there are none, until the
-// result is closed. Fails if another process has locked one of them.
-FileDescriptor lock_backup_directory(const std::string& path,
-                                     const std::vector<std::uint32_t>& indexes = {});
-
 class BackupDirectory {
  public:
   // Creates and locks `path`. Fails if another process holds the lock, or if the directory has
@@ -31,13 +27,13 @@ class BackupDirectory {
   // Call before writing. Fails if a backup was completed just before the lock was taken.
   void remove_unfinished_files() const;
   // Call once the manifest or the snapshot is written, which keeps every later backup out.
-  void remove_lock_file() const;
+  void remove_lock_file() const { lock_->remove_lock_file(); }
 
  private:
   std::vector<std::string> list_unfinished_files() const;
 
   const std::string path_;
-  FileDescriptor lock_file_;
+  std::optional<DirectoryLock> lock_;
 };
 
 }  // namespace epochgraph

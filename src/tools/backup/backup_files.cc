@@ -17,6 +17,7 @@
 #include "rpc/metadata/recovery_record.h"
 #include "tools/backup/backup_directory.h"
 #include "tools/backup/backup_shards.h"
+#include "tools/location.h"
 #include "tools/recovery/recovery_notes.h"
 
 namespace epochgraph {
@@ -153,14 +154,14 @@ std::string BackupManifest::format_sources() const {
 }
 
 void write_backup_manifest(const std::string& directory, const BackupManifest& manifest) {
-  PosixFileSystem file_system;
+  FileSystem& file_system = get_file_system(directory);
   get_or_throw(write_checked_file(file_system, get_manifest_path(directory),
                                   {kManifestMagic, manifest.get_format_version()},
                                   encode_to_string(manifest)));
 }
 
 BackupManifest read_backup_manifest(const std::string& directory) {
-  PosixFileSystem file_system;
+  FileSystem& file_system = get_file_system(directory);
   const std::string path = get_manifest_path(directory);
   std::uint32_t version = 1;
   Result<std::string> bytes = read_checked_file(file_system, path, {kManifestMagic, version});
@@ -192,7 +193,7 @@ BackupFileWriter::BackupFileWriter(const std::string& directory, ExportSection s
                                    PartitionId partition)
     : written_{{section, partition}},
       file_(get_or_throw(ChunkFileWriter::create_file(
-          file_system_, get_data_path(directory, written_.summary), kDataFormat))) {}
+          get_file_system(directory), get_data_path(directory, written_.summary), kDataFormat))) {}
 
 void BackupFileWriter::append_page(const ExportPage& page) {
   if (page.entry_count == 0) return;
@@ -220,7 +221,8 @@ BackupFileReader::BackupFileReader(const std::string& directory,
     : path_(get_data_path(directory, expected_summary)),
       expected_summary_(expected_summary),
       summary_{expected_summary.section, expected_summary.partition},
-      file_(get_or_throw(ChunkFileReader::open_file(file_system_, path_, kDataFormat))) {}
+      file_(get_or_throw(
+          ChunkFileReader::open_file(get_file_system(directory), path_, kDataFormat))) {}
 
 std::optional<StoredPage> BackupFileReader::read_page() {
   const std::optional<std::string> chunk = get_or_throw(file_->read_chunk());

@@ -107,7 +107,6 @@ class BackupFileWriter {
   WrittenFile commit_file();
 
  private:
-  PosixFileSystem file_system_;
   WrittenFile written_;
   std::unique_ptr<ChunkFileWriter> file_;
 };
@@ -120,7 +119,6 @@ class BackupFileReader {
   std::optional<StoredPage> read_page();
 
  private:
-  PosixFileSystem file_system_;
   std::string path_;
   BackupFileSummary expected_summary_;
   BackupFileSummary summary_;

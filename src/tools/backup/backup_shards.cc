@@ -3,6 +3,7 @@
 #include "base/codec.h"
 #include "base/text.h"
 #include "tools/backup/backup_directory.h"
+#include "tools/location.h"
 
 namespace epochgraph {
 namespace {
@@ -13,7 +14,7 @@ constexpr FileFormat kShardFormat{"EGBKSHRD", 1};
 template <typename Value>
 void write_value(std::string_view directory, std::string_view name, FileFormat format,
                  const Value& value) {
-  PosixFileSystem file_system;
+  FileSystem& file_system = get_file_system(directory);
   get_or_throw(write_checked_file(file_system, fmt::format("{}/{}", directory, name), format,
                                   encode_to_string(value)));
 }
@@ -22,7 +23,7 @@ void write_value(std::string_view directory, std::string_view name, FileFormat f
 template <typename Value>
 std::optional<Value> read_value(std::string_view directory, std::string_view name,
                                 FileFormat format) {
-  PosixFileSystem file_system;
+  FileSystem& file_system = get_file_system(directory);
   const Result<std::string> bytes =
       read_checked_file(file_system, fmt::format("{}/{}", directory, name), format);
   if (!bytes && bytes.get_error().code == ErrorCode::kNotFound) return std::nullopt;
@@ -46,7 +47,8 @@ bool is_file_of_other_backup(const std::string& directory, const std::string& na
 }
 
 void check_shard_directory(const std::string& directory, Epoch epoch, Shard shard) {
-  for (const std::string& name : get_or_throw(PosixFileSystem().list_directory(directory))) {
+  for (const std::string& name :
+       get_or_throw(get_file_system(directory).list_directory(directory))) {
     if (is_file_of_other_backup(directory, name, epoch, shard)) {
       throw_error(ErrorCode::kInvalidRequest,
                   "{} contains {}, which is not of a backup with --epoch {} and --shard-count {}",
@@ -65,17 +67,18 @@ void write_backup_snapshot(const std::string& directory, const BackupManifest& m
   write_value(directory, kSnapshotName, kSnapshotFormat, manifest);
 }
 
-FileDescriptor lock_shard_directory(const std::string& directory, Epoch epoch, Shard shard,
-                                    const std::vector<PartitionId>& partitions) {
-  get_or_throw(PosixFileSystem().create_directories(directory));
+std::unique_ptr<DirectoryLock> lock_shard_directory(const std::string& directory, Epoch epoch,
+                                                    Shard shard,
+                                                    const std::vector<PartitionId>& partitions) {
+  get_or_throw(get_file_system(directory).create_directories(directory));
   // A directory that is refused gets no lock file.
   check_shard_directory(directory, epoch, shard);
   // A shard may have no partition, but it has a manifest.
   std::vector<std::uint32_t> indexes{shard.index};
   for (const PartitionId partition : partitions) indexes.push_back(partition.value);
-  FileDescriptor lock_file = lock_backup_directory(directory, indexes);
+  auto lock = std::make_unique<DirectoryLock>(directory, indexes);
   check_shard_directory(directory, epoch, shard);
-  return lock_file;
+  return lock;
 }
 
 void write_shard_manifest(const std::string& directory, const ShardManifest& manifest) {

@@ -4,8 +4,8 @@
 // Errors are thrown as ErrorException.
 #pragma once
 
-#include "io/file_descriptor.h"
 #include "tools/backup/backup_files.h"
+#include "tools/directory_lock.h"
 #include "tools/shard.h"
 
 namespace epochgraph {
@@ -19,9 +19,11 @@ struct ShardManifest {
 
 void write_backup_snapshot(const std::string& directory, const BackupManifest& manifest);
 // Creates `directory`, and locks the files of `shard` and of its `partitions` until the result is
-// closed. Fails if it holds the finished shard, or any part of another backup than that of `epoch`.
-FileDescriptor lock_shard_directory(const std::string& directory, Epoch epoch, Shard shard,
-                                    const std::vector<PartitionId>& partitions);
+// destroyed. Fails if it holds the finished shard, or any part of another backup than that of
+// `epoch`.
+std::unique_ptr<DirectoryLock> lock_shard_directory(const std::string& directory, Epoch epoch,
+                                                    Shard shard,
+                                                    const std::vector<PartitionId>& partitions);
 void write_shard_manifest(const std::string& directory, const ShardManifest& manifest);
 // Returns nullopt if `directory` has no snapshot.
 std::optional<BackupManifest> merge_shard_manifests(const std::string& directory);

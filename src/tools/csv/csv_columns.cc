@@ -157,8 +157,11 @@ class ColumnMatcher {
 
 std::vector<std::string> ImportSource::list_scopes() const {
   std::vector<std::string> scopes{name, path, std::filesystem::path(path).filename()};
-  if (!directory.empty())
-    scopes.insert(scopes.end(), {directory, std::filesystem::path(path).parent_path().filename()});
+  if (!directory.empty()) {
+    const std::filesystem::path trimmed_path =
+        directory.substr(0, directory.find_last_not_of('/') + 1);
+    scopes.insert(scopes.end(), {directory, trimmed_path.filename()});
+  }
   return scopes;
 }
 

@@ -12,6 +12,12 @@
 
 namespace epochgraph {
 
+// A directory `name=text` between an argument and its part file.
+struct PartitionValue {
+  std::string name;
+  std::string text;  // Empty for null.
+};
+
 // One file of --nodes or --edges.
 struct ImportSource {
   std::string path;
@@ -21,6 +27,7 @@ struct ImportSource {
   bool has_backslash_escapes = false;  // Another part file of its directory has shown that.
   std::string encoding;                // Empty for the default of InputFile.
   std::string directory;               // The argument that stands for this part file, if any.
+  std::vector<PartitionValue> partition_values;
 
   bool is_edge_file() const { return !from_label.empty(); }
   // The names that limit an option to this file: its label or type, and the path and name of the

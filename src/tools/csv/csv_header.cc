@@ -95,19 +95,51 @@ CsvHeader::CsvHeader(ImportSource source, const Schema& schema, const CsvOptions
   find_header(file_start);
   read_titles(file_start);
   check_positional_header(file_start);
+  resolve_columns(schema);
+  dialect_.has_backslash_escapes =
+      options.has_backslash_escapes || source_.has_backslash_escapes ||
+      (options.has_quoting && needs_backslash_escapes(file_start.substr(size_), dialect_.delimiter,
+                                                      get_stored_columns().size()));
+  skip_separator_line(file_start);
+}
+
+CsvHeader::CsvHeader(ImportSource source, const Schema& schema, const CsvOptions& options,
+                     std::span<const std::string> column_names)
+    : source_(std::move(source)),
+      options_(options),
+      is_quoted_(true),
+      line_(0),
+      is_header_present_(true) {
+  resolve_source(schema);
+  std::vector<CsvCell> cells;
+  for (const std::string& name : column_names) cells.push_back({name});
+  columns_ = match_columns(cells, source_, targets_, options_.column_rules);
+  resolve_columns(schema);
+}
+
+void CsvHeader::resolve_columns(const Schema& schema) {
+  add_partition_columns();
   check_key_columns(line_);
   resolve_id_columns();
   check_columns(line_);
   resolve_order_columns();
   check_neo4j_columns(line_, schema);
-  for (std::size_t index = 0; index < columns_.size(); ++index) {
+  for (std::size_t index = 0; index < get_stored_columns().size(); ++index) {
     if (find_id_label(columns_[index])) node_id_columns_.push_back(index);
   }
-  dialect_.has_backslash_escapes =
-      options.has_backslash_escapes || source_.has_backslash_escapes ||
-      (options.has_quoting &&
-       needs_backslash_escapes(file_start.substr(size_), dialect_.delimiter, columns_.size()));
-  skip_separator_line(file_start);
+}
+
+// Some writers also keep a partition's column in its files.
+void CsvHeader::add_partition_columns() {
+  std::vector<CsvCell> names;
+  for (const CsvColumn& column : columns_) names.push_back({column.header});
+  for (const PartitionValue& value : source_.partition_values) {
+    if (std::ranges::count(columns_, value.name, &CsvColumn::header) > 0) continue;
+    names.push_back({value.name});
+    partition_cells_.push_back({value.text});
+  }
+  if (!partition_cells_.empty())
+    columns_ = match_columns(names, source_, targets_, options_.column_rules);
 }
 
 void CsvHeader::resolve_header_declaration() {
@@ -144,7 +176,7 @@ void CsvHeader::skip_separator_line(std::string_view file_start) {
   std::vector<CsvCell> cells;
   CsvParser parser(file_start.substr(size_), dialect_);
   if (parser.parse_record(cells) && is_separator_record(cells) &&
-      (columns_.size() > 1 || is_space_padded_))
+      (get_stored_columns().size() > 1 || is_space_padded_))
     size_ += parser.get_offset();
 }
 
@@ -499,7 +531,9 @@ void CsvHeader::check_key_columns(std::uint64_t line) const {
         line, std::nullopt,
         fmt::format("the header ({}) lacks the column {}; name it with --column FILE_COLUMN={}{}{}",
                     fmt::join(headers, ", "), quote_text(key.name), key.name, id_advice,
-                    has_column_names(columns_) ? "" : "; if this row is data, pass --no-header"));
+                    has_column_names(columns_) || line_ == 0
+                        ? ""
+                        : "; if this row is data, pass --no-header"));
   }
 }
 
@@ -511,6 +545,11 @@ std::optional<std::size_t> CsvHeader::find_column(std::string_view target_name) 
   }
   if (column == columns_.end()) return std::nullopt;
   return column - columns_.begin();
+}
+
+std::optional<std::size_t> CsvHeader::find_ttl_column() const {
+  if (edge_type_ == nullptr || !edge_type_->ttl) return std::nullopt;
+  return find_column(edge_type_->properties[edge_type_->ttl->property.value].name);
 }
 
 HeaderMatch CsvHeader::compare_with_row(const std::vector<CsvCell>& cells) const {
@@ -528,9 +567,10 @@ HeaderMatch CsvHeader::compare_with_row(const std::vector<CsvCell>& cells) const
   };
   const std::vector<std::string> texts = list_non_blank_texts(cells);
   bool is_equal = true;
-  for (std::size_t index = 0; index < std::max(cells.size(), columns_.size()); ++index)
-    is_equal &= index < columns_.size() ? get_text(index) == columns_[index].header
-                                        : get_text(index).empty();
+  const std::size_t column_count = get_stored_columns().size();
+  for (std::size_t index = 0; index < std::max(cells.size(), column_count); ++index)
+    is_equal &=
+        index < column_count ? get_text(index) == columns_[index].header : get_text(index).empty();
   if (is_equal) return texts.size() > 1 ? HeaderMatch::kRepeated : HeaderMatch::kAmbiguous;
 
   const auto is_name = [&](std::string_view text, const auto& are_equal) {
@@ -570,12 +610,23 @@ bool CsvHeader::may_be_title(const std::vector<CsvCell>& cells) const {
          });
 }
 
+std::string CsvHeader::format_position(std::uint64_t line) const {
+  return fmt::format("{} {}", line_ == 0 ? "row" : "line", line);
+}
+
 void CsvHeader::throw_at(std::uint64_t line, std::optional<std::size_t> column_index,
                          std::string_view message) const {
-  std::string column_text = column_index ? fmt::format(", column {}", *column_index + 1) : "";
-  if (column_index && *column_index < columns_.size() && is_header_present_ != false)
-    column_text += " " + quote_text(columns_[*column_index].header);
-  throw_error(kInvalid, "{}: line {}{}: {}", source_.path, line, column_text, message);
+  std::string position = line == 0 ? "" : format_position(line);
+  if (column_index) {
+    const bool exists = *column_index < columns_.size();
+    const bool is_partition = exists && *column_index >= get_stored_columns().size();
+    position += position.empty() ? "" : ", ";
+    position += is_partition ? "partition column" : fmt::format("column {}", *column_index + 1);
+    if (is_partition || (exists && is_header_present_ != false))
+      position += " " + quote_text(columns_[*column_index].header);
+  }
+  throw_error(kInvalid, "{}: {}{}{}", source_.path, position, position.empty() ? "" : ": ",
+              message);
 }
 
 }  // namespace epochgraph

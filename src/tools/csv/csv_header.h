@@ -55,6 +55,7 @@ struct CsvOptions {
   std::vector<ScopedColumns> id_columns;  // For edge files without the id column of their type.
   bool is_text_literal = false;           // Skips the checks of csv_suspect_text.h.
   SummaryRowPolicy summary_rows = SummaryRowPolicy::kRefuse;
+  bool omits_null_properties = false;  // Otherwise a null clears the stored value.
   CsvValueFormat value_format;
   std::vector<ColumnTimestampFormat> column_formats;  // Replace the formats of `value_format`.
 
@@ -73,15 +74,27 @@ class CsvHeader {
   // `file_start` is the beginning of the file's text. `schema` and `options` outlive this object.
   CsvHeader(ImportSource source, const Schema& schema, const CsvOptions& options,
             std::string_view file_start);
+  // For a file that declares its columns, and has rows instead of lines.
+  CsvHeader(ImportSource source, const Schema& schema, const CsvOptions& options,
+            std::span<const std::string> column_names);
+  CsvHeader(const CsvHeader&) = delete;
+  CsvHeader& operator=(const CsvHeader&) = delete;
 
   const ImportSource& get_source() const { return source_; }
   // The keys, then the properties.
   const std::vector<PropertyDefinition>& get_targets() const { return targets_; }
   std::size_t get_key_count() const { return key_count_; }
+  // The file's own columns, then one for each of get_partition_cells.
   const std::vector<CsvColumn>& get_columns() const { return columns_; }
+  std::span<const CsvColumn> get_stored_columns() const {
+    return std::span(columns_).first(columns_.size() - partition_cells_.size());
+  }
+  // The values of the file's directories whose names it has no column for.
+  const std::vector<CsvCell>& get_partition_cells() const { return partition_cells_; }
   std::optional<std::size_t> find_column(std::string_view target_name) const;
   // The columns that the latest_by rules of other columns name. They must have a value.
   const std::vector<std::size_t>& get_order_columns() const { return order_columns_; }
+  std::optional<std::size_t> find_ttl_column() const;
   // The columns that an option names by header, target or #N; or else those with a similar header.
   std::vector<std::size_t> select_columns(std::string_view option_name,
                                           const std::string& name) const;
@@ -115,6 +128,8 @@ class CsvHeader {
 
   // Fails for a quoted line break unless an option allows it, and then sets `column_index`.
   Status check_line_breaks(const std::vector<CsvCell>& cells, std::size_t& column_index) const;
+  // Such as "line 7" or "row 7".
+  std::string format_position(std::uint64_t line) const;
   [[noreturn]] void throw_at(std::uint64_t line, std::optional<std::size_t> column_index,
                              std::string_view message) const;
 
@@ -122,6 +137,8 @@ class CsvHeader {
   void resolve_source(const Schema& schema);
   void resolve_header_declaration();
   void find_header(std::string_view file_start);
+  void add_partition_columns();
+  void resolve_columns(const Schema& schema);
   bool has_words_as_int_ids() const;
   bool has_rule_for_later_position() const;
   void check_positional_header(std::string_view file_start) const;
@@ -143,13 +160,14 @@ class CsvHeader {
   CsvDialect dialect_;
   bool is_space_padded_ = false;
   bool is_quoted_ = false;
-  std::uint64_t line_ = 1;
+  std::uint64_t line_ = 1;                        // 0 if the file has no lines.
   std::vector<std::vector<std::string>> titles_;  // The non-blank cells of each.
   std::optional<bool> is_header_present_;         // As declared by --header or --no-header.
   std::size_t offset_ = 0;
   std::size_t size_ = 0;
   std::size_t skipped_record_count_ = 0;
   std::vector<CsvColumn> columns_;
+  std::vector<CsvCell> partition_cells_;      // They point into `source_`.
   std::vector<std::size_t> node_id_columns_;  // "id" of a node file, or "from" and "to".
   std::vector<std::size_t> order_columns_;
   bool has_derived_ids_ = false;

@@ -176,6 +176,12 @@ Result<TimestampMs> parse_csv_timestamp(std::string_view text, const TimestampOp
   return result ? Result<TimestampMs>(*result) : parse_default_spelling(stripped, options);
 }
 
+std::optional<TimestampMs> resolve_local_timestamp(TimestampMs reading,
+                                                   const TimestampOptions& options) {
+  const Result<TimestampMs> timestamp = resolve_reading("", {reading}, options);
+  return timestamp ? std::optional(*timestamp) : std::nullopt;
+}
+
 Result<absl::TimeZone> parse_time_zone(const std::string& name) {
   if (name.starts_with('+') || name.starts_with('-') || name == "Z") {
     const Result<TimestampMs> midnight = parse_timestamp("1970-01-01T00:00:00" + name);

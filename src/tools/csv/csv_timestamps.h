@@ -20,6 +20,11 @@ struct TimestampOptions {
 
 Result<TimestampMs> parse_csv_timestamp(std::string_view text, const TimestampOptions& options);
 
+// `reading` is a time without a zone, as if it were in UTC. Returns nullopt where its text would be
+// an error.
+std::optional<TimestampMs> resolve_local_timestamp(TimestampMs reading,
+                                                   const TimestampOptions& options);
+
 // Accepts "UTC", an offset such as "+01:00", or a name of the tz database.
 Result<absl::TimeZone> parse_time_zone(const std::string& name);
 

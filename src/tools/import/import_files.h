@@ -1,4 +1,4 @@
-// The CSV files of one import, read twice in the same blocks: to validate, count and fingerprint
+// The files of one import, read twice in the same blocks: to validate, count and fingerprint
 // them, then to produce their events. Both passes run on several threads, and throw the
 // ErrorException of the earliest block that fails.
 #pragma once
@@ -7,14 +7,16 @@
 #include <absl/functional/function_ref.h>
 
 #include <cstdint>
-#include <deque>
+#include <memory>
 #include <optional>
 #include <string>
 #include <vector>
 
-#include "tools/csv/csv_event_mapping.h"
+#include "tools/import/event_mapping.h"
 
 namespace epochgraph {
+
+struct BlockTask;
 
 struct ImportedEvents {
   std::size_t thread_index = 0;
@@ -57,10 +59,11 @@ class ImportFiles {
     std::uint64_t first_seq = 0;
     CsvBlockObservations observations;
   };
-  struct BlockTask;
-  class BlockReader;
 
-  void add_source(ImportSource source, const Schema& schema);
+  const CsvHeader& get_header(std::size_t file_index) const {
+    return mappings_[file_index]->get_header();
+  }
+  void add_parts(std::vector<ImportSource> parts, const Schema& schema);
   void add_file(const ImportSource& source, const Schema& schema);
   void check_observations() const;
   // Reads the files again, and compares the rows whose EdgeDigest starts with one of `hashes`.
@@ -69,11 +72,11 @@ class ImportFiles {
       std::size_t group_size,
       absl::FunctionRef<void(const BlockTask&, std::size_t thread_index)> process) const;
 
-  std::vector<ImportSource> sources_;
-  std::vector<std::size_t> argument_indexes_;  // Of each source, in the constructor's `sources`.
   const CsvOptions& options_;
   const std::size_t thread_count_;
-  std::deque<CsvEventMapping> mappings_;  // Of each source.
+  std::vector<std::unique_ptr<EventMapping>> mappings_;  // Of each file that is not empty.
+  std::vector<std::uint64_t> file_sizes_;
+  std::vector<std::size_t> argument_indexes_;  // Of each file, in the constructor's `sources`.
   std::vector<BlockSummary> blocks_;
   std::uint64_t row_count_ = 0;
 };

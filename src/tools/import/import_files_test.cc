@@ -385,8 +385,8 @@ TEST_F(ImportFilesTest, OrdinaryExportsLoadOrNameTheCause) {
   EXPECT_EQ(convert_nodes("id:ID(Card){id-type:string}\na\n"), convert_nodes("id\na\n"));
   EXPECT_THAT(convert_nodes("id:ID{crs:WGS-84}\na\n"), HasSubstr("Neo4j option"));
   EXPECT_THAT(convert_nodes(std::string("i\0d\0\n\0", 6)), HasSubstr("UTF-16LE"));
-  std::filesystem::create_directories(directory_.get_path("parts/day=1"));
-  EXPECT_THAT(convert_files({{directory_.get_path("parts"), "Card"}}), HasSubstr("partitionBy"));
+  std::filesystem::create_directories(directory_.get_path("parts/2027"));
+  EXPECT_THAT(convert_files({{directory_.get_path("parts"), "Card"}}), HasSubstr("COLUMN=VALUE"));
 }
 
 TEST_F(ImportFilesTest, ZonesOfValuesHeadersAndFormatsPrecedeTheOption) {

@@ -1,5 +1,7 @@
 #include <fmt/ranges.h>
+#include <gmock/gmock.h>
 
+#include "gateway/view/epoch_timeline.h"
 #include "tests/simulation/cluster_test_fixture.h"
 #include "tests/simulation/gateway_apis.h"
 
@@ -31,6 +33,71 @@ TEST_F(SourceFreshnessTest, IsFreshAfterUnreadMessagesAreTruncated) {
   log.open_transaction_offset.reset();
   ++log.leader_epoch;
   EXPECT_TRUE(run_query("RETURN 1", options));
+}
+
+class HaltedSourceTest : public ClusterTestFixture {
+ protected:
+  HaltedSourceTest() {
+    topic.partitions.emplace_back();
+    apis.install_apis();
+    run_for(5s);
+    send_command("PUT", R"({"brokers": "kafka:9092", "topic": "t", "start": "earliest"})");
+    run_for(2s);
+  }
+
+  // Through the last gateway, which is not the one of run_query.
+  void send_command(std::string_view method, std::string_view body = {},
+                    std::string_view path = "/v1/sources/topic") {
+    ClientOptions options = apis.make_client_options();
+    options.urls = {fmt::format("http://n{}:7474", gateways.back())};
+    const ClientProcess process(simulator, [&] {
+      get_or_throw(ApiClient(options).send_request({method, std::string(path), body}));
+    });
+    while (!process.get_exit_status()) run_for(100us);
+    ASSERT_TRUE(*process.get_exit_status());
+  }
+
+  void append_invalid_message() { topic.partitions[0].records.push_back({.value = "invalid"}); }
+
+  SimulatedTopic topic;
+  GatewayApis apis{simulator, cluster, topic};
+};
+
+TEST_F(HaltedSourceTest, HaltDoesNotWaitForAHeartbeat) {
+  const auto is_halted = [&] {
+    return get_gateway(gateways.size() - 1)
+        .get_timeline()
+        .get_newest_entry()
+        .watermarks->find_oldest_halted({})
+        .has_value();
+  };
+  for (int offset = 0; offset < 20; ++offset) {
+    append_invalid_message();
+    // A fetch takes up to 42 ms, and heartbeats are 100 ms apart.
+    ASSERT_TRUE(simulator.scheduler.run_until(is_halted, 80ms)) << offset;
+    send_command("POST", fmt::format(R"({{"partition": 0, "offset": {}}})", offset),
+                 "/v1/sources/topic/skip");
+    run_for(500ms + offset * 7ms);
+  }
+}
+
+TEST_F(HaltedSourceTest, QueryFailsAtOnceUntilAnotherGatewayHasDeletedTheSource) {
+  append_invalid_message();
+  run_for(3s);
+  const QueryOptions options{.timeout = 3s, .max_staleness = 1s};
+  const auto start_time = simulator.scheduler.get_elapsed_time();
+  const Result<QueryResponse> refusal = run_query("RETURN 1", options);
+  ASSERT_FALSE(refusal);
+  EXPECT_THAT(refusal.get_error().message, testing::HasSubstr("source topic is halted"));
+  EXPECT_LT(simulator.scheduler.get_elapsed_time() - start_time, 20ms);
+
+  simulator.network.message_filter = [&](ServerId, ServerId to, MessageType, std::string_view) {
+    return to != gateways[0];
+  };
+  send_command("DELETE");
+  simulator.network.message_filter = nullptr;
+  const Result<QueryResponse> response = run_query("RETURN 1", options);
+  EXPECT_TRUE(response) << response.get_error().message;
 }
 
 TEST_F(SourceFreshnessTest, SourceIsBackfillInSmallBatchesUntilItHasCaughtUp) {

@@ -1,0 +1,215 @@
+//! Reads the selected columns of a file in batches, and transposes them into rows.
+
+use std::ops::Range;
+use std::sync::Arc;
+
+use parquet::basic::Repetition;
+use parquet::column::reader::{ColumnReader, ColumnReaderImpl, get_column_reader};
+use parquet::data_type::DataType;
+use parquet::errors::{ParquetError, Result};
+use parquet::file::metadata::{ParquetMetaData, ParquetMetaDataReader};
+use parquet::file::serialized_reader::SerializedPageReader;
+
+use crate::Host;
+use crate::column_input::ColumnInput;
+use crate::values::{Meaning, Tag, append_bytes, append_integer, append_word, resolve_meaning};
+
+const BATCH_ROW_COUNT: usize = 1024;
+const WINDOW_BYTES: usize = 4 << 20;
+
+/// A top-level field of the schema.
+pub struct Column {
+    pub name: String,
+    /// The index of its leaf and its meaning, or the name of its unsupported type.
+    pub layout: std::result::Result<(usize, Meaning), String>,
+    pub is_selected: bool,
+}
+
+trait ColumnCursor {
+    fn read_batch(&mut self, row_count: usize) -> Result<()>;
+    fn append_next_value(&mut self, output: &mut Vec<u8>);
+}
+
+struct TypedCursor<T: DataType, F> {
+    reader: ColumnReaderImpl<T>,
+    append_value: F,
+    levels: Vec<i16>, // Empty for a required column.
+    values: Vec<T::T>,
+    row_index: usize,
+    value_index: usize,
+}
+
+impl<T: DataType, F: Fn(&T::T, &mut Vec<u8>)> ColumnCursor for TypedCursor<T, F> {
+    fn read_batch(&mut self, row_count: usize) -> Result<()> {
+        self.levels.clear();
+        self.values.clear();
+        (self.row_index, self.value_index) = (0, 0);
+        let (read_count, _, _) =
+            self.reader.read_records(row_count, Some(&mut self.levels), None, &mut self.values)?;
+        if read_count == row_count {
+            return Ok(());
+        }
+        Err(ParquetError::General("a column has fewer rows than its row group".to_string()))
+    }
+
+    fn append_next_value(&mut self, output: &mut Vec<u8>) {
+        if self.levels.get(self.row_index) == Some(&0) {
+            append_word(Tag::Null, 0, output);
+        } else {
+            (self.append_value)(&self.values[self.value_index], output);
+            self.value_index += 1;
+        }
+        self.row_index += 1;
+    }
+}
+
+fn box_cursor<T: DataType>(
+    reader: ColumnReaderImpl<T>,
+    append_value: impl Fn(&T::T, &mut Vec<u8>) + 'static,
+) -> Box<dyn ColumnCursor> {
+    let (levels, values) = (Vec::new(), Vec::new());
+    Box::new(TypedCursor { reader, append_value, levels, values, row_index: 0, value_index: 0 })
+}
+
+fn create_cursor(reader: ColumnReader, meaning: Meaning) -> Box<dyn ColumnCursor> {
+    use ColumnReader::*;
+    match reader {
+        BoolColumnReader(reader) => {
+            box_cursor(reader, |value, output| append_word(Tag::Bool, (*value).into(), output))
+        }
+        Int32ColumnReader(reader) => box_cursor(reader, move |value, output| {
+            append_integer((*value).into(), (*value as u32).into(), meaning, output)
+        }),
+        Int64ColumnReader(reader) => box_cursor(reader, move |value, output| {
+            append_integer(*value, *value as u64, meaning, output)
+        }),
+        Int96ColumnReader(reader) => box_cursor(reader, move |value, output| {
+            append_integer(value.to_millis(), 0, meaning, output)
+        }),
+        FloatColumnReader(reader) => box_cursor(reader, |value, output| {
+            append_word(Tag::Float, value.to_bits().into(), output)
+        }),
+        DoubleColumnReader(reader) => box_cursor(reader, |value, output| {
+            append_word(Tag::Double, value.to_bits() as i64, output)
+        }),
+        ByteArrayColumnReader(reader) => {
+            box_cursor(reader, move |value, output| append_bytes(value.data(), meaning, output))
+        }
+        FixedLenByteArrayColumnReader(reader) => {
+            box_cursor(reader, move |value, output| append_bytes(value.data(), meaning, output))
+        }
+    }
+}
+
+pub struct Reader {
+    pub host: Host,
+    pub columns: Vec<Column>,
+    pub output: Vec<u8>,
+    file_size: u64,
+    metadata: ParquetMetaData,
+    unread_groups: Range<usize>,
+    cursors: Vec<Box<dyn ColumnCursor>>,
+    unread_group_row_count: usize,
+    unread_batch_row_count: usize,
+}
+
+impl Reader {
+    pub fn open_file(host: Host, file_size: u64) -> Result<Self> {
+        let input = ColumnInput::new(host, file_size, 64 << 10);
+        let metadata = ParquetMetaDataReader::new().parse_and_finish(&input)?;
+        let schema = metadata.file_metadata().schema_descr();
+        let fields = schema.root_schema().get_fields();
+        let mut columns: Vec<Column> = fields
+            .iter()
+            .map(|field| Column {
+                name: field.name().to_string(),
+                layout: Err("a list, map or struct".to_string()),
+                is_selected: false,
+            })
+            .collect();
+        for (leaf_index, leaf) in schema.columns().iter().enumerate() {
+            let index = schema.get_column_root_idx(leaf_index);
+            let field = &fields[index];
+            if field.is_primitive() && field.get_basic_info().repetition() != Repetition::REPEATED {
+                columns[index].layout = resolve_meaning(leaf).map(|meaning| (leaf_index, meaning));
+            }
+        }
+        let row_count: i128 =
+            metadata.row_groups().iter().map(|group| i128::from(group.num_rows())).sum();
+        if row_count != metadata.file_metadata().num_rows().into()
+            || metadata.row_groups().iter().any(|group| group.num_rows() < 0)
+        {
+            let message = "the row counts of the footer and of its row groups differ";
+            return Err(ParquetError::General(message.to_string()));
+        }
+        Ok(Self {
+            host,
+            columns,
+            output: Vec::new(),
+            file_size,
+            metadata,
+            unread_groups: 0..0,
+            cursors: Vec::new(),
+            unread_group_row_count: 0,
+            unread_batch_row_count: 0,
+        })
+    }
+
+    pub fn get_group_row_count(&self, index: usize) -> Option<i64> {
+        self.metadata.row_groups().get(index).map(|group| group.num_rows())
+    }
+
+    pub fn select_groups(&mut self, groups: Range<usize>) {
+        self.unread_groups = groups;
+        (self.unread_group_row_count, self.unread_batch_row_count) = (0, 0);
+    }
+
+    fn open_group(&mut self, index: usize) -> Result<()> {
+        let group = self.metadata.row_group(index);
+        self.unread_group_row_count = usize::try_from(group.num_rows())?;
+        self.cursors.clear();
+        for column in self.columns.iter().filter(|column| column.is_selected) {
+            let (leaf_index, meaning) = column.layout.clone().map_err(ParquetError::General)?;
+            let chunk = group.column(leaf_index);
+            let (offset, size) = chunk.byte_range();
+            let end_offset = offset.saturating_add(size).min(self.file_size);
+            let input = Arc::new(ColumnInput::new(self.host, end_offset, WINDOW_BYTES));
+            let pages = SerializedPageReader::new(input, chunk, self.unread_group_row_count, None)?;
+            let reader = get_column_reader(chunk.column_descr_ptr(), Box::new(pages));
+            self.cursors.push(create_cursor(reader, meaning));
+        }
+        Ok(())
+    }
+
+    /// Returns false after the selected row groups.
+    fn read_batch(&mut self) -> Result<bool> {
+        while self.unread_group_row_count == 0 {
+            let Some(index) = self.unread_groups.next() else { return Ok(false) };
+            self.open_group(index)?;
+        }
+        self.unread_batch_row_count = self.unread_group_row_count.min(BATCH_ROW_COUNT);
+        self.unread_group_row_count -= self.unread_batch_row_count;
+        for cursor in &mut self.cursors {
+            cursor.read_batch(self.unread_batch_row_count)?;
+        }
+        Ok(true)
+    }
+
+    /// Replaces `output`, and returns its row count. Each row begins with a zero byte, so that it
+    /// has a size even without a selected column.
+    pub fn read_rows(&mut self, min_bytes: usize) -> Result<u64> {
+        self.output.clear();
+        let mut row_count = 0;
+        while self.output.len() < min_bytes
+            && (self.unread_batch_row_count > 0 || self.read_batch()?)
+        {
+            self.output.push(0);
+            for cursor in &mut self.cursors {
+                cursor.append_next_value(&mut self.output);
+            }
+            self.unread_batch_row_count -= 1;
+            row_count += 1;
+        }
+        Ok(row_count)
+    }
+}

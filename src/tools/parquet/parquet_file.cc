@@ -1,0 +1,167 @@
+#include "tools/parquet/parquet_file.h"
+
+#include "base/text.h"
+
+namespace epochgraph {
+namespace {
+
+// The second is that of a file with an encrypted footer.
+constexpr std::string_view kMagics[] = {"PAR1", "PARE"};
+
+// An import's blocks end with their segment, so a change makes an interrupted import start over.
+constexpr std::uint64_t kMinSegmentRowCount = 100'000;
+
+constexpr ParquetTag get_tag(ScalarType type) { return static_cast<ParquetTag>(type); }
+
+static_assert(get_tag(ScalarType::kNull) == ParquetTag::kNull &&
+              get_tag(ScalarType::kInt) == ParquetTag::kInt &&
+              get_tag(ScalarType::kFloat) == ParquetTag::kDouble &&
+              get_tag(ScalarType::kBool) == ParquetTag::kBool &&
+              get_tag(ScalarType::kString) == ParquetTag::kText &&
+              get_tag(ScalarType::kTimestamp) == ParquetTag::kTimestamp);
+
+template <typename Function>
+bool run_callback(void* context, const Function& function) noexcept {
+  auto& callbacks = *static_cast<ParquetCallbacks*>(context);
+  try {
+    function(callbacks);
+    return true;
+  } catch (...) {
+    callbacks.exception = std::current_exception();
+    return false;
+  }
+}
+
+}  // namespace
+
+void read_parquet_row(ByteReader& rows, std::span<ParquetValue> values) {
+  rows.read_byte();
+  for (ParquetValue& value : values) {
+    value.tag = rows.read_fixed<ParquetTag>();
+    value.word = rows.read_fixed<std::int64_t>();
+    const bool has_size = value.tag == ParquetTag::kText || value.tag == ParquetTag::kUuid;
+    value.bytes = rows.read_raw(has_size                            ? value.word
+                                : value.tag == ParquetTag::kDecimal ? sizeof(__int128)
+                                                                    : 0);
+  }
+}
+
+void append_parquet_row(std::span<const Scalar> values, std::string& rows) {
+  ByteWriter writer(rows);
+  writer.write_byte(0);
+  for (const Scalar& value : values) {
+    writer.write_fixed(get_tag(value.type));
+    writer.write_fixed(value.type == ScalarType::kString ? std::ssize(value.text) : value.bits);
+    writer.write_raw(value.text);
+  }
+}
+
+// A CSV header may begin with a name such as PARENT, but no text has the footer's size and magic.
+bool is_parquet_file(File& file) {
+  const std::string magic = get_or_throw(file.read_at(0, 4));
+  if (magic != kMagics[1]) return magic == kMagics[0];
+  const std::uint64_t size = get_or_throw(file.get_size());
+  return size >= 12 && get_or_throw(file.read_at(size - 5, 5)) == '\0' + magic;
+}
+
+ParquetHost ParquetCallbacks::make_host() {
+  return {this,
+          [](void* context, std::uint64_t offset, char* output, std::size_t size) {
+            return run_callback(context, [&](ParquetCallbacks& callbacks) {
+              callbacks.read_bytes(offset, {output, size});
+            });
+          },
+          [](void* context, ParquetBytes bytes) {
+            return run_callback(context, [&](ParquetCallbacks& callbacks) {
+              callbacks.write_bytes({bytes.data, bytes.size});
+            });
+          },
+          [](void* context, ParquetBytes text) {
+            run_callback(context, [&](ParquetCallbacks& callbacks) {
+              callbacks.message.assign(text.data, text.size);
+            });
+          }};
+}
+
+void ParquetCallbacks::throw_failure(std::string_view context) const {
+  if (exception) std::rethrow_exception(exception);
+  throw_error(ErrorCode::kInvalidRequest, "{}: {}", context, truncate_text(message, 300));
+}
+
+ParquetReader::ParquetReader(std::string path, std::unique_ptr<File> file)
+    : path_(std::move(path)), file_(std::move(file)) {
+  callbacks_.read_bytes = [this](std::uint64_t offset, std::span<char> output) {
+    const std::string bytes = get_or_throw(file_->read_at(offset, output.size()));
+    if (bytes.size() != output.size())
+      throw_error(ErrorCode::kInvalidRequest, "{} changed while it was read", path_);
+    std::ranges::copy(bytes, output.begin());
+  };
+  const ParquetHost host = callbacks_.make_host();
+  handle_.reset(parquet_open_reader(&host, get_or_throw(file_->get_size())));
+  if (!handle_) callbacks_.throw_failure(path_ + ": cannot read the Parquet footer");
+}
+
+ParquetLayout ParquetReader::read_layout() const {
+  ParquetLayout layout{.byte_count = get_or_throw(file_->get_size())};
+  auto& [columns, segments, row_count, byte_count] = layout;
+  for (ParquetInputColumn column; parquet_get_column(handle_.get(), columns.size(), &column);) {
+    columns.push_back({{column.name.data, column.name.size},
+                       {column.unsupported_type.data, column.unsupported_type.size}});
+  }
+  std::int64_t count = 0;
+  for (std::size_t index = 0; (count = parquet_get_group_row_count(handle_.get(), index)) >= 0;
+       ++index) {
+    if (count == 0) continue;
+    if (segments.empty() || segments.back().row_count >= kMinSegmentRowCount)
+      segments.push_back({.begin_group = index, .first_row = row_count + 1});
+    segments.back().end_group = index + 1;
+    segments.back().row_count += count;
+    row_count += count;
+  }
+  return layout;
+}
+
+void ParquetReader::select_segment(const ParquetSegment& segment) {
+  parquet_select_groups(handle_.get(), segment.begin_group, segment.end_group);
+  next_row_ = segment.first_row;
+}
+
+std::uint64_t ParquetReader::read_rows(std::size_t min_bytes, std::string& rows) {
+  ParquetRows result;
+  if (!parquet_read_rows(handle_.get(), min_bytes, &result)) {
+    callbacks_.throw_failure(
+        fmt::format("{}: cannot read the Parquet data at or after row {}", path_, next_row_));
+  }
+  rows.assign(result.bytes.data, result.bytes.size);
+  next_row_ += result.row_count;
+  return result.row_count;
+}
+
+ParquetWriter::ParquetWriter(std::string path,
+                             std::span<const std::pair<std::string, ScalarType>> columns,
+                             std::function<void(std::string_view)> write_bytes)
+    : path_(std::move(path)), callbacks_{.write_bytes = std::move(write_bytes)} {
+  std::vector<ParquetOutputColumn> output_columns;
+  for (const auto& [name, type] : columns)
+    output_columns.push_back({{name.data(), name.size()}, get_tag(type)});
+  const ParquetHost host = callbacks_.make_host();
+  handle_ = parquet_open_writer(&host, output_columns.data(), output_columns.size());
+  if (handle_ == nullptr) callbacks_.throw_failure("cannot write " + path_);
+}
+
+ParquetWriter::~ParquetWriter() {
+  // The library flushes the buffer of an unfinished file.
+  callbacks_.write_bytes = [](std::string_view /*bytes*/) {};
+  parquet_free_writer(handle_);
+}
+
+void ParquetWriter::write_row_group(std::string_view rows) {
+  if (!parquet_write_row_group(handle_, {rows.data(), rows.size()}))
+    callbacks_.throw_failure("cannot write " + path_);
+}
+
+void ParquetWriter::write_footer() {
+  if (!parquet_write_footer(handle_)) callbacks_.throw_failure("cannot write " + path_);
+}
+
+}  // namespace epochgraph
