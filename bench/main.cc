@@ -36,6 +36,7 @@ struct Arguments {
   std::vector<std::string> query_urls;
   std::string ca_file;
   std::string kafka_brokers;
+  std::optional<std::uint32_t> avro_schema_id;
   std::filesystem::path state_directory;
   Timeline graph;
   LoadShard shard;
@@ -81,7 +82,8 @@ Target create_target(const Arguments& arguments, const std::vector<std::string>&
 }
 
 BatchFormatter select_formatter(const Arguments& arguments) {
-  if (!arguments.kafka_brokers.empty()) return format_business_messages;
+  if (arguments.avro_schema_id) return make_avro_message_formatter(*arguments.avro_schema_id);
+  if (!arguments.kafka_brokers.empty()) return format_json_messages;
   if (arguments.statement_files.empty()) return format_json_lines;
   const StatementFile statements(arguments.statement_files);
   if (arguments.urls.front().starts_with("neo4j://")) return make_neo4j_formatter(statements);
@@ -383,8 +385,11 @@ void add_commands(CLI::App& application, Arguments& arguments) {
                  "Events/s for the largest merchant, if above 8%");
   run.add_flag("--carry-payments", arguments.carries_payments,
                "Each checkout scores a new payment, which it sends as its events");
-  run.add_option("--kafka-brokers", arguments.kafka_brokers,
-                 "Send the events to Kafka; --stream is TOPIC/0");
+  CLI::Option* brokers = run.add_option("--kafka-brokers", arguments.kafka_brokers,
+                                        "Send the events to Kafka; --stream is TOPIC/0");
+  run.add_option("--avro-schema-id", arguments.avro_schema_id,
+                 "Send Avro instead of JSON, with this registered id of business_message.avsc")
+      ->needs(brokers);
   run.callback([&] { PaymentsWorkload(arguments).perform_run(arguments); });
   add_command(application, "steps", "Perform one `run` for each line of options on standard input",
               arguments)

@@ -1,11 +1,10 @@
 #include "bench/driver/kafka_protocol.h"
 
-#include <absl/strings/str_split.h>
 #include <librdkafka/rdkafka.h>
 
 #include <array>
-#include <vector>
 
+#include "base/bytes.h"
 #include "base/result.h"
 #include "bench/driver/http_protocol.h"
 
@@ -32,15 +31,16 @@ class TopicProducer {
   void produce_batch(const EventBatch& batch) {
     if (batch.last_seq <= produced_seq_) return;
     produced_seq_ = batch.last_seq;
-    std::vector<rd_kafka_message_t> messages;
-    for (const absl::string_view line : absl::StrSplit(batch.body, '\n', absl::SkipEmpty()))
-      messages.push_back({.payload = const_cast<char*>(line.data()), .len = line.size()});
-    rd_kafka_produce_batch(topic_.get(), 0, RD_KAFKA_MSG_F_COPY | RD_KAFKA_MSG_F_BLOCK,
-                           messages.data(), static_cast<int>(messages.size()));
-    for (const rd_kafka_message_t& message : messages) {
-      if (message.err == RD_KAFKA_RESP_ERR_NO_ERROR) continue;
+    // rd_kafka_produce_batch would wait for a full queue under the topic's lock, and deadlock.
+    for (ByteReader reader(batch.body); !reader.is_at_end();) {
+      const std::string_view value = reader.read_string();
+      if (rd_kafka_produce(topic_.get(), 0, RD_KAFKA_MSG_F_COPY | RD_KAFKA_MSG_F_BLOCK,
+                           const_cast<char*>(value.data()), value.size(), nullptr, 0,
+                           nullptr) == 0) {
+        continue;
+      }
       throw_error(ErrorCode::kUnavailable, "cannot produce the batch that ends at seq {}: {}",
-                  batch.last_seq, rd_kafka_err2str(message.err));
+                  batch.last_seq, rd_kafka_err2str(rd_kafka_last_error()));
     }
   }
 

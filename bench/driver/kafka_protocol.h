@@ -1,4 +1,5 @@
 // Sends events through a Kafka topic that the cluster consumes, one event per message.
+// A batch's body holds the messages, each written with ByteWriter::write_string.
 #pragma once
 
 #include "bench/driver/protocol.h"

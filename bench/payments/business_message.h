@@ -5,8 +5,10 @@
 
 namespace epochgraph::bench {
 
-// A BatchFormatter that writes one message on each line.
-void format_business_messages(std::span<const Event> events, std::uint64_t first_seq,
-                              std::string& body);
+// These formatters write each message with ByteWriter::write_string.
+void format_json_messages(std::span<const Event> events, std::uint64_t first_seq,
+                          std::string& body);
+// `schema_id` is that of business_message.avsc in the schema registry.
+BatchFormatter make_avro_message_formatter(std::uint32_t schema_id);
 
 }  // namespace epochgraph::bench

@@ -105,8 +105,10 @@ GraphShape::GraphShape(double scale, std::uint64_t seed, const Profile& profile)
     : profile_(profile),
       size_(scale, profile),
       seed_(mix_bits(seed)),
-      initial_hub_share_(kHubPaymentShare / std::max(1.0, scale)),
-      hub_id_stride_(static_cast<std::uint64_t>(std::max(1.0, scale))),
+      initial_hub_share_(profile.hub_payment_share > 0 ? profile.hub_payment_share
+                                                       : kHubPaymentShare / std::max(1.0, scale)),
+      hub_id_stride_(
+          profile.hub_payment_share > 0 ? 1 : static_cast<std::uint64_t>(std::max(1.0, scale))),
       card_payments_(size_.card_count, 0.52, 20 * scale),
       merchant_payments_(create_merchant_distribution(size_.merchant_count - 1, scale)),
       device_usages_(size_.device_count, 0.57, 3.4 * scale),
@@ -192,6 +194,7 @@ Event GraphShape::make_payment(std::uint64_t edge_id) const {
 }
 
 double GraphShape::get_hub_share(std::uint64_t edge_id) const {
+  if (profile_.hub_payment_share > 0) return profile_.hub_payment_share;
   if (edge_id > size_.payment_count) return kHubPaymentShare;
   if (hub_id_stride_ > 1 && edge_id % hub_id_stride_ != 0) return 0;
   return initial_hub_share_ * static_cast<double>(hub_id_stride_);

@@ -11,6 +11,8 @@ struct Profile {
   std::uint32_t flagged_account_count = 1'400'000;
   // A month of history, pending payments, and all templates in each request. Needs `is_production`.
   bool is_checkout = false;
+  // The largest merchant's share of the initial and the new payments, or 0 for the workload's own.
+  double hub_payment_share = 0;
 
   // Relative to the repository's root.
   const char* get_schema_path() const {

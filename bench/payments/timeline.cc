@@ -8,7 +8,7 @@
 namespace epochgraph::bench {
 namespace {
 
-constexpr std::string_view kFormatName = "epochgraph-timeline-2";
+constexpr std::string_view kFormatName = "epochgraph-timeline-3";
 constexpr std::uint64_t kEventsPerTask = 200'000;
 constexpr std::uint64_t kEventsPerBlock = 256;
 
@@ -21,9 +21,10 @@ int encode_profile(const Profile& profile) {
 
 void write_timeline(const std::filesystem::path& path, const Timeline& timeline) {
   std::ofstream file(path);
-  file << fmt::format("{} {} {} {} {} {} {}\n", kFormatName, timeline.scale, timeline.seed,
+  file << fmt::format("{} {} {} {} {} {} {} {}\n", kFormatName, timeline.scale, timeline.seed,
                       encode_profile(timeline.profile), timeline.profile.flagged_account_count,
-                      timeline.load_batches.size(), timeline.stream_batches.size());
+                      timeline.profile.hub_payment_share, timeline.load_batches.size(),
+                      timeline.stream_batches.size());
   for (const auto* batches : {&timeline.load_batches, &timeline.stream_batches}) {
     for (const BatchRecord& batch : *batches) {
       file << fmt::format("{} {} {}\n", batch.last_seq, batch.time, batch.hub_share);
@@ -40,7 +41,8 @@ Timeline read_timeline(const std::filesystem::path& path) {
   std::size_t load_batch_count = 0;
   std::size_t stream_batch_count = 0;
   file >> format_name >> timeline.scale >> timeline.seed >> profile_code >>
-      timeline.profile.flagged_account_count >> load_batch_count >> stream_batch_count;
+      timeline.profile.flagged_account_count >> timeline.profile.hub_payment_share >>
+      load_batch_count >> stream_batch_count;
   timeline.profile.is_production = profile_code >= 1;
   timeline.profile.is_checkout = profile_code == 2;
   for (std::size_t index = 0; file && index < load_batch_count + stream_batch_count; ++index) {

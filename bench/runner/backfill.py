@@ -105,10 +105,18 @@ def run_beside_import(
         timer.join()
     wait_until_imports_end(cluster)
     (start_time, start_count, _), (end_time, end_count, is_running) = samples
-    if not is_running:
-        raise BenchmarkError("the import ended before the run; pass more rows to --backfill")
     rate = (end_count - start_count) / (end_time - start_time)
-    return run | {"import_priority": priority, "imported_rows_per_second": rate}
+    return run | {
+        "import_priority": priority,
+        "import_outlasted_run": is_running,
+        "imported_rows_per_second": rate if is_running else None,
+        "total_imported_row_count": end_count,
+    }
+
+
+def compute_ratio(run: dict, reference_run: dict, figure: str) -> Optional[float]:
+    is_defined = run[figure] is not None and reference_run[figure]
+    return run[figure] / reference_run[figure] if is_defined else None
 
 
 def perform_backfill_runs(
@@ -126,11 +134,9 @@ def perform_backfill_runs(
     path.unlink()
     beside, unlimited = runs
     beside["backfill"] = {
-        "acknowledgement_p99_ratio": beside["acknowledgement_p99_ms"]
-        / alone["acknowledgement_p99_ms"],
+        "acknowledgement_p99_ratio": compute_ratio(beside, alone, "acknowledgement_p99_ms"),
         "alone_p99_ms": alone["acknowledgement_p99_ms"],
         "spare_rows_per_second": unlimited["imported_rows_per_second"],
-        "spare_capacity_ratio": beside["imported_rows_per_second"]
-        / unlimited["imported_rows_per_second"],
+        "spare_capacity_ratio": compute_ratio(beside, unlimited, "imported_rows_per_second"),
     }
     return [beside, alone, unlimited]

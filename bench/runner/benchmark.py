@@ -147,7 +147,7 @@ class Benchmark:
         if self.is_checkout_profile():
             arguments += get_checkout_arguments(query_rate, options.driver_args)
         if self.kafka_brokers:
-            arguments += ["--kafka-brokers", self.kafka_brokers.addresses]
+            arguments += self.kafka_brokers.get_driver_arguments()
         if options.protocol != "http":
             arguments += ["--query-url", *self.cluster.get_urls(options.protocol)]
             # A Bolt connection runs one query at a time.
@@ -241,7 +241,7 @@ class Benchmark:
     def collect_report(self):
         self.load_graph()
         if self.kafka_brokers:
-            start_source(self.cluster, self.kafka_brokers.addresses, self.options.profile)
+            start_source(self.cluster, self.kafka_brokers, self.options.profile)
         (self.state_directory / "samples.jsonl").write_text("")
         event_cost = self.measure_event_cost()
         runs = self.perform_runs()
@@ -316,6 +316,8 @@ def list_failures(report):
             )
         if error := run.get("fault", {}).get("error"):
             failures.append(f"fault injection failed: {error}")
+        if not run.get("import_outlasted_run", True):
+            failures.append("the import ended before the run; pass more rows to --backfill")
         if run["query_rate"] > 0 and run["answer_count"] == 0 and len(runs) == 1:
             failures.append("no query was answered")
     return failures
@@ -329,7 +331,7 @@ def main():
         return discard_cluster(options.discard)
     with (
         open_state_directory(options) as directory,
-        open_brokers(options.kafka, directory) as kafka_brokers,
+        open_brokers(options.kafka, options.kafka_format, directory) as kafka_brokers,
     ):
         cluster = open_cluster(options, directory)
         benchmark = Benchmark(options, cluster, directory, kafka_brokers)

@@ -12,7 +12,10 @@ from .cluster import run_command
 from .kafka_source import fetch_source_status
 from .system import BUILD_DIRECTORY, BenchmarkError, log_progress
 
-KAFKA_FAULT_NAMES = ["kill-consumer", "pause-consumer", "kill-broker", "kill-consumer+broker"]
+KAFKA_FAULT_NAMES = [
+    *("kill-consumer", "pause-consumer", "kill-broker", "kill-consumer+broker"),
+    *("kill-registry", "kill-consumer+broker+registry"),
+]
 FAULT_NAMES = [
     *(
         f"{action}-{role}"
@@ -35,7 +38,7 @@ def select_nodes(cluster, target):
     if target == "leader":
         leader_id = cluster.get_status()["leader"]
         return [node for node in nodes if node["id"] == leader_id]
-    if target == "broker":
+    if target in ("broker", "registry"):
         return []
     if target.startswith("consumer"):
         consumer_id = fetch_source_status(cluster)["node"]
@@ -176,7 +179,8 @@ class FaultInjector(threading.Thread):
         self.cluster = cluster
         self.action, target = name.rsplit("-", 1)
         self.nodes = select_nodes(cluster, target)
-        self.brokers = brokers if target.endswith("broker") else None
+        self.brokers = brokers
+        self.targets = target.split("+")
         self.stop_event = stop_event
         self.report = {
             "name": name,
@@ -193,8 +197,10 @@ class FaultInjector(threading.Thread):
         seconds = self.report["duration_seconds"]
         try:
             with contextlib.ExitStack() as faults:
-                if self.brokers:
+                if "broker" in self.targets:
                     faults.enter_context(self.brokers.kill_partition_leader())
+                if "registry" in self.targets:
+                    faults.enter_context(self.brokers.kill_registry())
                 for node in self.nodes:
                     faults.enter_context(FAULT_ACTIONS[self.action](self.cluster, node, seconds))
                 self.stop_event.wait(seconds)

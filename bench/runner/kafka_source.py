@@ -18,12 +18,26 @@ LOCAL_BROKERS = "local"
 START_TIMEOUT_SECONDS = 60
 SOURCE_PATH = f"/v1/sources/{TOPIC}"
 MAPPING_PATH = REPOSITORY_ROOT / "bench/payments/mapping.json"
+AVRO_SCHEMA_PATH = REPOSITORY_ROOT / "bench/payments/business_message.avsc"
 
 
 @dataclass
 class Brokers:
     addresses: str
     local_cluster: Any = None  # The KafkaCluster, if this benchmark has started it.
+    registry: Any = None  # The RegistryServer, if the messages are Avro.
+    avro_schema_id: Optional[int] = None
+
+    def get_driver_arguments(self) -> list:
+        avro_arguments = ["--avro-schema-id", self.avro_schema_id] if self.registry else []
+        return ["--kafka-brokers", self.addresses, *avro_arguments]
+
+    @contextlib.contextmanager
+    def kill_registry(self) -> Iterator[None]:
+        """Restarts it afterwards."""
+        self.registry.kill_process()
+        yield
+        self.registry.start_process()
 
     @contextlib.contextmanager
     def kill_partition_leader(self) -> Iterator[None]:
@@ -36,22 +50,36 @@ class Brokers:
         kafka.wait_for_partition(TOPIC, in_sync_count=len(kafka.broker_ids))
 
 
+def install_peer(name: str) -> None:
+    command = ["scripts/install-maven-packages", f"tests/peers/{name}/pom.xml", f"build/{name}"]
+    run_command(command, cwd=REPOSITORY_ROOT)
+
+
 @contextlib.contextmanager
-def open_brokers(brokers: Optional[str], directory: Path) -> Iterator[Optional[Brokers]]:
+def open_brokers(
+    brokers: Optional[str], message_format: str, directory: Path
+) -> Iterator[Optional[Brokers]]:
     """Yields `brokers`, or for LOCAL_BROKERS a new Kafka cluster with TOPIC."""
     if brokers != LOCAL_BROKERS:
         yield Brokers(brokers) if brokers else None
         return
     # Of the scripts that import this module, only scripts/bench has tests/ in its path.
     from peers.kafka.brokers import KafkaCluster
+    from peers.registry.registry_server import RegistryServer
 
     log_progress("Starting three Kafka brokers")
-    command = ["scripts/install-maven-packages", "tests/peers/kafka/pom.xml", "build/kafka"]
-    run_command(command, cwd=REPOSITORY_ROOT)
+    install_peer("kafka")
     with KafkaCluster(directory / "kafka") as kafka:
         # Broker 1 is the only controller. As the last replica it never leads, so it is not killed.
         kafka.create_topic(TOPIC, broker_ids=kafka.broker_ids[::-1])
-        yield Brokers(kafka.brokers, kafka)
+        registry = schema_id = None
+        if message_format == "avro":
+            log_progress("Starting a schema registry")
+            install_peer("registry")
+            registry = RegistryServer(kafka)
+            schema = json.loads(AVRO_SCHEMA_PATH.read_text())
+            schema_id = registry.register_avro_schema(f"{TOPIC}-value", schema)
+        yield Brokers(kafka.brokers, kafka, registry, schema_id)
 
 
 def adapt_mapping_to_checkout(mapping: list[dict]) -> None:
@@ -90,14 +118,16 @@ def fetch_source_status(cluster: Cluster) -> dict:
     return json.loads(cluster.send_request(SOURCE_PATH))
 
 
-def start_source(cluster: Cluster, brokers: str, profile: str) -> None:
-    definition = {
-        "brokers": brokers,
+def start_source(cluster: Cluster, brokers: Brokers, profile: str) -> None:
+    definition: dict = {
+        "brokers": brokers.addresses,
         "topic": TOPIC,
         "start": "earliest",
         "node_deletes": "ordered",
         "mapping": load_mapping(profile),
     }
+    if brokers.registry:
+        definition |= {"value_format": "avro", "schema_registry": {"url": brokers.registry.url}}
     cluster.send_request(SOURCE_PATH, "PUT", json.dumps(definition).encode())
     deadline = time.monotonic() + START_TIMEOUT_SECONDS
     while (status := fetch_source_status(cluster))["state"] != "running":

@@ -119,6 +119,12 @@ def add_workload_options(group):
         help=f"map the events from the empty topic {TOPIC} (default: start three brokers)",
     )
     add(
+        "--kafka-format",
+        choices=["json", "avro"],
+        default="json",
+        help="of the messages; avro also starts a schema registry (default: json)",
+    )
+    add(
         "--backfill",
         type=parse_positive_integer,
         metavar="ROWS",
@@ -225,8 +231,12 @@ def parse_options(arguments=None):
     for name in set(options.fault) & set(KAFKA_FAULT_NAMES):
         if not options.kafka:
             parser.error(f"--fault {name} needs --kafka")
-        if name.endswith("broker") and options.kafka != LOCAL_BROKERS:
+        if "broker" in name and options.kafka != LOCAL_BROKERS:
             parser.error(f"--fault {name} needs --kafka without BROKERS")
+        if "registry" in name and options.kafka_format != "avro":
+            parser.error(f"--fault {name} needs --kafka-format avro")
+    if options.kafka_format == "avro" and options.kafka != LOCAL_BROKERS:
+        parser.error("--kafka-format avro needs --kafka without BROKERS")
     if options.kafka == LOCAL_BROKERS and (options.url or options.keep):
         parser.error("--url and --keep need the BROKERS of --kafka")
     if options.fault and options.fault_at + options.fault_seconds >= options.seconds:

@@ -1,32 +1,14 @@
 """scripts/bench on a tiny graph. No test asserts a latency."""
 
 import json
-import os
 import signal
 import subprocess
-import sys
 from pathlib import Path
 from xml.etree import ElementTree
 
 import pytest
-from harness.cluster import BINARY
-
-ROOT = Path(__file__).resolve().parents[2]
-SMALL_CLUSTER = ["--partitions", "2", "--storage-nodes", "3"]
-SMALL_LOAD = ["--query-rate", "300", "--event-rate", "1000", "--driver-args=--timeout-ms 2000"]
-
-
-def run_module(module, *arguments):
-    command = [sys.executable, "-m", f"runner.{module}", *map(str, arguments)]
-    environment = os.environ | {"PYTHONPATH": str(ROOT / "bench")}
-    return subprocess.run(command, env=environment, capture_output=True, text=True)
-
-
-def run_benchmark(directory, *arguments):
-    report_path = directory / "report.json"
-    result = run_module("benchmark", *SMALL_CLUSTER, *SMALL_LOAD, "--json", report_path, *arguments)
-    assert result.returncode == 0, result.stdout + result.stderr
-    return json.loads(report_path.read_text())
+from harness.benchmark import SMALL_CLUSTER, SMALL_LOAD, run_benchmark, run_module
+from harness.cluster import BINARY, REPOSITORY
 
 
 def test_checks_answers_and_fails_over_when_a_gateway_is_killed(tmp_path):
@@ -82,7 +64,7 @@ def test_checks_checkouts_that_carry_their_payment(tmp_path: Path) -> None:
 def test_follower_checks_combined_requests_while_its_first_gateway_is_down(start_cluster, tmp_path):
     cluster = start_cluster(partitions=2, replicas=1)
     client = cluster.create_client()
-    client.put_schema(json.loads((ROOT / "bench/payments/schema.json").read_text()))
+    client.put_schema(json.loads((REPOSITORY / "bench/payments/schema.json").read_text()))
     urls = ["--url", cluster.get_url(0), cluster.get_url(1)]
 
     def start_driver(*arguments) -> subprocess.Popen:
@@ -119,6 +101,21 @@ def test_runs_background_work_beside_checkout_and_restores_the_backup(tmp_path):
     assert [phase["name"] for phase in report["phases"]] == ["scan", "backup"]
     assert report["wrong_answers"] == 0
     assert report["restore_seconds"] > 0
+
+
+def test_imports_with_both_priorities_and_reports_too_few_rows(tmp_path: Path) -> None:
+    """An import that outlasts a run on every machine would need millions of rows."""
+    result = run_module(
+        *("benchmark", *SMALL_CLUSTER, *SMALL_LOAD, "--scale", 0.001, "--seconds", 2),
+        *("--backfill", 100, "--json", tmp_path / "report.json"),
+    )
+    assert result.returncode == 1 and "pass more rows to --backfill" in result.stderr
+    report = json.loads((tmp_path / "report.json").read_text())
+    assert [
+        (run.get("import_priority"), run.get("total_imported_row_count")) for run in report["runs"]
+    ] == [("backfill", 100), (None, None), ("live", 200)]
+    assert report["backfill"]["spare_capacity_ratio"] is None
+    assert report["checked_answers"] > report["wrong_answers"] == 0
 
 
 def test_replays_another_schema(tmp_path):

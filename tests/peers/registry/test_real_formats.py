@@ -2,7 +2,6 @@
 
 import json
 import subprocess
-import tarfile
 import time
 from pathlib import Path
 from typing import Iterator
@@ -15,6 +14,7 @@ from harness.kafka_source import Source, fetch_person_ids, make_people
 from harness.model import SCHEMA
 from peers.connect.postgresql import run_postgresql
 from peers.kafka.brokers import START_TIMEOUT_S, KafkaCluster
+from peers.registry.registry_server import RegistryServer
 
 BUILD_DIRECTORY = REPOSITORY / "build"
 PAYMENT_PROPERTIES = {"at": "timestamp", "amount": "float", "note": "string"}
@@ -34,19 +34,8 @@ def base_port() -> Iterator[int]:
 
 
 @pytest.fixture(scope="module")
-def registry_url(kafka, base_port) -> str:
-    directory = kafka.directory / "data" / "registry"
-    with tarfile.open(next((BUILD_DIRECTORY / "registry").glob("*.tar.gz"))) as archive:
-        archive.extractall(directory)
-    options = ["-Dquarkus.http.host=127.0.0.1", f"-Dquarkus.http.port={base_port}"]
-    kafka.start_java("registry", [*options, "-jar", next(directory.glob("*.jar"))])
-    registry = Client(f"127.0.0.1:{base_port}")
-    wait_until(
-        lambda: registry.send_request("GET", "/apis/ccompat/v6/subjects").status == 200,
-        "started registry",
-        START_TIMEOUT_S,
-    )
-    return f"http://127.0.0.1:{base_port}/apis/ccompat/v6"
+def registry_url(kafka) -> str:
+    return RegistryServer(kafka).url
 
 
 @pytest.fixture
@@ -177,7 +166,7 @@ def test_debezium_with_its_defaults(kafka, base_port, client):
 
         wait_until(has_rows, f"rows {expected_rows}", START_TIMEOUT_S)
 
-    with run_postgresql(base_port + 1) as run_sql:
+    with run_postgresql(base_port) as run_sql:
         run_sql(
             """CREATE TABLE accounts (id int PRIMARY KEY, balance numeric(12, 2), score numeric,
                  note text, born date, seen_at timestamp(3), paid_at timestamp,
@@ -187,7 +176,7 @@ def test_debezium_with_its_defaults(kafka, base_port, client):
                  '2026-03-01 10:15:00.25', '2026-03-01 10:15:00.250999', '2026-03-01 11:15:00.25+01'
                  FROM generate_series(1, 2) id"""
         )
-        start_debezium(kafka, base_port + 1, base_port + 2)
+        start_debezium(kafka, base_port, base_port + 1)
         wait_for_rows([[id, -129.5, 0.125, 20000, *times] for id in (1, 2)])
         # The update's record has a placeholder for the note, and the delete's has only the key.
         run_sql(
