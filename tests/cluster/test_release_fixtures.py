@@ -18,6 +18,7 @@ from harness.events import delete_node, format_node, upsert_edge, upsert_node
 from harness.model import Graph, format_timestamp, parse_timestamp
 
 ARCHIVES = sorted((REPOSITORY / "tests/fixtures").glob("release-*.tar.xz"))
+ARCHIVES_BEFORE_VERSION_4 = ARCHIVES[:3]
 TIMEOUT_MS = 60_000
 
 
@@ -44,6 +45,7 @@ class Release:
         with tarfile.open(archive_path) as archive:
             archive.extractall(directory)
         self.directory = directory
+        self.precedes_version_4 = archive_path in ARCHIVES_BEFORE_VERSION_4
         self.history = json.loads((directory / "history.json").read_text())
         self.schema = self.history["schema"]
         self.graph = Graph()
@@ -183,8 +185,8 @@ def assert_source_is_intact(client: Client, release: Release) -> None:
     assert source["properties"]["client.id"] == "fixture"
     assert source["properties"]["sasl.password"] == "<redacted>"
     quarantine = client.send_request("GET", "/v1/sources/orders/quarantine").get_success_body()
-    messages = [(m["partition"], m["offset"], m["value"]) for m in quarantine["messages"]]
-    assert messages == [(0, 1, '{"op": "unknown"}')]
+    messages = [(m["partition"], m["offset"], m.get("value")) for m in quarantine["messages"]]
+    assert messages == [(0, 1, '{"op": "unknown"}' if release.precedes_version_4 else None)]
     # The broker is absent, so the source must keep the data from looking fresh.
     reply = client.post_query("RETURN 1", max_staleness_ms=2000, timeout_ms=1000)
     assert reply.error_code in ("STALE_SNAPSHOT", "UNAVAILABLE")
@@ -208,6 +210,9 @@ def test_data_directories_open_whole(release: Release, stored_cluster: Cluster) 
     assert_source_is_intact(stored_cluster.create_client(), release)
 
 
+@pytest.mark.parametrize(
+    "release", ARCHIVES_BEFORE_VERSION_4, ids=lambda path: path.name, indirect=True
+)
 def test_stored_cluster_reaches_version_3_without_one_node(release: Release) -> None:
     """Releases before 0.2.1 would misread the new WAL, and refuse version 3 in `identity`."""
     cluster = prepare_stored_cluster(release)

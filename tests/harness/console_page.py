@@ -24,12 +24,14 @@ CHROMIUM_FLAGS = [
 ]
 
 
-def start_browser() -> webdriver.Chrome:
+def start_browser(*extra_flags: str) -> webdriver.Chrome:
     options = webdriver.ChromeOptions()
     options.binary_location = shutil.which("chromium")
     options.set_capability("goog:loggingPrefs", {"browser": "ALL"})
     # Chromium's sandbox does not start as root.
-    for flag in CHROMIUM_FLAGS + (["--no-sandbox"] if os.geteuid() == 0 else []):
+    for flag in (
+        CHROMIUM_FLAGS + list(extra_flags) + (["--no-sandbox"] if os.geteuid() == 0 else [])
+    ):
         options.add_argument(flag)
     return webdriver.Chrome(service=Service(shutil.which("chromedriver")), options=options)
 

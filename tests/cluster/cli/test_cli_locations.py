@@ -7,16 +7,20 @@ import pytest
 
 from harness.cluster import BINARY
 
-COMMANDS = [
+S3_COMMANDS = [
     "backup --to {}",
     "backup verify {}",
     "backup verify --from {}",
-    "backup recover {} --to output",
     "backup recover data --to {}",
     "restore --from {}",
     "backup prepare --to {}",
     "import --nodes A={}",
     "import --edges E:A:A={}",
+    "import --from {}",
+    "export --to {}",
+]
+LOCAL_COMMANDS = [
+    "backup recover {} --to output",
     "ingest --stream s {}",
     "schema {}",
     "query --file {}",
@@ -35,20 +39,31 @@ def gateway_url(start_module_cluster) -> str:
 @pytest.fixture
 def run_in_directory(gateway_url: str, tmp_path: Path, monkeypatch: pytest.MonkeyPatch):
     monkeypatch.setenv("EPOCHGRAPH_URL", gateway_url)
+    monkeypatch.setenv("AWS_ENDPOINT_URL_S3", gateway_url)
+    monkeypatch.setenv("AWS_ACCESS_KEY_ID", "unused")
+    monkeypatch.setenv("AWS_SECRET_ACCESS_KEY", "unused")
     return lambda command: subprocess.run(
         [BINARY, *command.split()], cwd=tmp_path, capture_output=True, text=True, timeout=120
     )
 
 
 @pytest.mark.parametrize(
-    "location", ["s3://bucket/monday", "dbfs:/mnt/monday", "HTTPS://user:secret@127.0.0.1/a"]
+    "location, commands, cause",
+    [
+        ("s3://bucket/monday", LOCAL_COMMANDS, "URL scheme"),
+        ("s3:/bucket/monday", S3_COMMANDS, "URL scheme"),
+        ("s3://key:secret/secret@bucket/monday", S3_COMMANDS, "without credentials"),
+        ("s3://bucket/monday?X-Amz-Signature=secret", S3_COMMANDS, "without credentials"),
+        ("dbfs:/mnt/monday", S3_COMMANDS + LOCAL_COMMANDS, "URL scheme"),
+        ("HTTPS://user:secret@127.0.0.1/a", S3_COMMANDS + LOCAL_COMMANDS, "URL scheme"),
+    ],
 )
 def test_url_is_refused_and_creates_no_file(
-    run_in_directory, tmp_path: Path, location: str
+    run_in_directory, tmp_path: Path, location: str, commands: list[str], cause: str
 ) -> None:
-    for command in COMMANDS:
+    for command in commands:
         result = run_in_directory(command.format(location))
-        assert result.returncode == 2 and "URL scheme" in result.stderr, command
+        assert result.returncode == 2 and cause in result.stderr, command
         assert "secret" not in result.stderr
     assert list(tmp_path.iterdir()) == []
 
