@@ -26,6 +26,8 @@ figures are those of the commits that they describe; [docs/](../docs) has the cu
 | [Query breadth](design/query-breadth.md) | Counts, top-k and rewrites for other shapes of query |
 | [Partial aggregates](design/partial-aggregates.md) | Stored aggregates of long lists, for any filter and expression |
 | [Aggregating a block column by column](design/vectorized-folds.md) | Fast scans and tile builds, no branch totals, one log of changes |
+| [Joined tiles](design/joined-tiles.md) | Where a checkout's CPU time goes; cheaper changes of stored aggregates |
+| [Replica warming](design/replica-warming.md) | Stored aggregates that are ready after a failover |
 | [Windows on a hub](design/hub-windows.md) | Column sketches, sort bounds and batches for long lists |
 | [Scans and grouping](design/scans-and-grouping.md) | Prefilters; groups that finish in their partition; inline `OPTIONAL MATCH` |
 | [Query path](design/query-path.md) | What a query costs in the gateway |
@@ -49,6 +51,7 @@ figures are those of the commits that they describe; [docs/](../docs) has the cu
 | [Resident memory](design/resident-memory.md) | Every byte of a loaded replica; insert epochs; compaction between sweeps |
 | [Bulk load speed](design/bulk-load-speed.md) | Why pinning slowed loads, and when a loop leaves its CPU |
 | [Import](design/import.md) | Validating and resuming CSV loads |
+| [Warehouse files](design/warehouse-files.md) | Parquet, export and S3: libraries, types and locks |
 | [Console](design/console.md) | A web page without dependencies that shows untrusted values |
 | [Dependencies](design/dependencies.md) | Libraries used and rejected; packaging |
 | [Simulation](design/simulation.md) | Deterministic fault tests of the whole system |
@@ -80,6 +83,7 @@ figures are those of the commits that they describe; [docs/](../docs) has the cu
 | [Lists in time order](design/lists-in-time-order.md) | Windows and totals with random edge ids |
 | [Comparing random queries with Neo4j](design/neo4j-comparison.md) | A million generated queries, and each disagreement |
 | [Loading a checkpoint on several threads](design/parallel-checkpoint-load.md) | Restart time of a large replica |
+| [Replaying the WAL on several threads](design/parallel-replay.md) | Fewer checkpoints of a large replica; why there are no difference files |
 | [Java's regular expressions on RE2](design/regular-expressions.md) | Translating the syntax of `=~` |
 | [Throttling on memory, disk space and slow partitions](design/resource-limits.md) | Stopping growth while deletes and reads go on |
 | [One memory budget per process](design/memory-budget.md) | Measured memory, less what was promised |
@@ -118,6 +122,7 @@ figures are those of the commits that they describe; [docs/](../docs) has the cu
 - [Close records, and the messages of an epoch](design/close-records.md)
 - [Live traffic first](design/live-traffic-first.md)
 - [400 million nodes and 12 billion edges](design/full-size.md)
+- [Full size, three sites and a soak](design/cluster-runs-0.3.0.md)
 - [Hub merging](design/hub-merging.md)
 - [Mapping a source's messages on several threads](design/kafka-converter-pool.md)
 - [A Kafka source halts instead of guessing](design/kafka-halts.md)
@@ -136,12 +141,15 @@ figures are those of the commits that they describe; [docs/](../docs) has the cu
 - [A checkout in one request: request ids, query sets and statistics](design/checkout-requests.md)
 - [Server cores at peak load](design/cores-at-peak.md)
 - [A pipeline for apply, and reads that do not sleep](design/apply-pipeline.md)
+- [Stalls of apply, sleeping workers, and every resident byte](design/apply-stalls.md)
 - [Rounds of the age witness](design/witness-rounds.md)
+- [The remaining options of the query path](design/query-path-options.md)
 - [Quantified path patterns](design/quantified-paths.md)
 - [A recovery refuses whatever its files do not prove](design/recovery-rule.md)
 - [A repeated event is skipped only if it was compared](design/replay-rule.md)
 - [Benchmark runs of version 0.1.0](design/runs-0.1.0.md)
 - [Benchmark runs of version 0.2.0](design/runs-0.2.0.md)
+- [Benchmark runs of version 0.3.0](design/runs-0.3.0.md)
 - [Schema changes that delete data](design/schema-changes.md)
 - [Intervals, queue bounds and rules of the sequencers](design/sequencer-parameters.md)
 - [Charges and thresholds of the throttle](design/resource-parameters.md)
@@ -159,10 +167,12 @@ figures are those of the commits that they describe; [docs/](../docs) has the cu
 - [Six voters for three zones](design/six-voters.md)
 - [Three sites](design/sites.md)
 - [Self-repair](design/self-repair.md)
+- [Creating a cluster on Kubernetes](design/kubernetes.md)
 - [When a query stops waiting for a partition](design/stopped-partitions.md)
 - [Independent check of cluster version 4](design/independent-check-of-version-4.md)
 - [Independent check of hub aggregates and resource budgets](design/independent-check-of-aggregates-and-budgets.md)
 - [Independent check of checkout requests, close records and column batches](design/independent-check-of-checkouts.md)
+- [Independent check of release 0.3.0](design/independent-check-of-0.3.0.md)
 - [Scale 5, Kafka, import and suppression at cluster version 4](design/runs-cluster-version-4.md)
 - [Four failures in the first full run of cluster version 4](design/ci-failures-of-version-4.md)
 
@@ -564,6 +574,9 @@ One entry for each bug of 0.2.0, and for each that a fix caused: who found it, i
 - [PROMISE-123: an obsolete version of a numbered file blocks later corrections](bugs/PROMISE-123-obsolete-version-blocks-a-correction.md)
 - [PROMISE-130: a source that had caught up stayed stale after a truncation](bugs/PROMISE-130-stale-after-a-truncation.md)
 - [PROMISE-131: the WAL took the disk space of the next checkpoint](bugs/PROMISE-131-wal-takes-checkpoint-space.md)
+- [PROMISE-132: a deleted source still refused bounded queries](bugs/PROMISE-132-deleted-source-still-halted.md)
+- [PROMISE-133: a storage node was ready before it knew its partitions](bugs/PROMISE-133-ready-without-placement.md)
+- [PROMISE-134: a repaired bulk load was reported as conflicting](bugs/PROMISE-134-repaired-load-conflict.md)
 - [TEST-1: `test_unread_responses_are_bounded` failed once in CI](bugs/TEST-1-unread-responses.md)
 - [TEST-2: The comparison with Neo4j accepted wrong results](bugs/TEST-2-neo4j-comparison-accepted-wrong-results.md)
 - [TEST-3: CI's recorded history checks no deadline or freshness](bugs/TEST-3-history-coverage.md)

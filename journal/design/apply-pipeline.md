@@ -62,4 +62,4 @@ The build has the cheaper writes, epochs and executor of the same period, and th
 ## Seen and left
 
 With apply forced onto threads in tiny steps, 2 of 500 simulation seeds failed: right after a halted source's `DELETE` was acknowledged, another gateway still refused a bounded query
-because of that source. The refusal is retryable and lasts until that gateway has the epoch. An unknown source first waits for the leader; a halted one does not.
+because of that source. The refusal is retryable and lasts until that gateway has the epoch. An unknown source first waits for the leader; a halted one did not, until [PROMISE-132](../bugs/PROMISE-132-deleted-source-still-halted.md).

@@ -3,7 +3,7 @@
 ## Problem
 
 Every topic with a schema registry was refused as malformed JSON. A transcoder needs a second topic, whose lag `age_ms` cannot see.
-The options below were compared by reading the libraries' sources. The speed of the decoders has not been measured.
+The options below were compared by reading the libraries' sources. Avro's [speed](kafka-shared-partitions.md#whether-one-gateway-suffices) was measured later, and Protobuf's has not been.
 
 ## Avro
 
@@ -42,6 +42,21 @@ So the read itself ends the evaluation: a property stays unchanged, and a condit
 
 It becomes explicit offsets at the `PUT`, which a backup and an older gateway understand. If the first offset at that time is also the earliest that the broker retains, later messages may be gone, so the `PUT` is refused.
 
+## Under faults
+
+`scripts/bench --profile checkout --scale 0.01 --kafka --kafka-format avro` ran 100,000 events/s and 100 checkouts/s for 25 s with each fault, on 10 CPUs of a busy machine.
+The processes were restarted after 4 s. None of 36,930 checked answers was wrong, and the stream's position equalled the number of events.
+
+| Killed | Failed checkouts | Ingestion |
+| --- | --- | --- |
+| The registry | 0 of 2,483 | Unaffected |
+| The consuming gateway, the partition's leader and the registry | 1,207 of 2,494, of which 1,178 were `STALE_SNAPSHOT` | Stopped for 10 s, until the registry had started |
+
+The next consumer has no schemas, so its failover depends on the registry. Saving the schemas with the source's offsets would remove that.
+
+Two runs at 400,000 events/s hung with the source at the topic's end. The driver had deadlocked: with a full queue, librdkafka's `rd_kafka_produce_batch` waits while it holds the topic's lock.
+The driver now produces message by message. The server has no producer.
+
 ## Not built
 
-Times and decimals that Connect's Protobuf converter marks in field options are plain numbers. The benchmark has no Avro mode, and a topic's partitions are not shared among gateways.
+Times and decimals that Connect's Protobuf converter marks in field options are plain numbers. A topic's partitions are not shared among gateways.

@@ -1,6 +1,6 @@
 # 400 million nodes and 12 billion edges
 
-The figures are of code that led to [commit 25a88fa](unreleased-work.md). The run has not been repeated since.
+The figures are of code that led to [commit 25a88fa](unreleased-work.md). [A later run](cluster-runs-0.3.0.md) had one replica.
 
 Until this run, every figure for scale 100 was a projection, and a load through the log would have taken four to six hours.
 

@@ -68,3 +68,21 @@ their commands, and about as many again before the release. Reading the readers 
 
 simdjson's DOM parser reports no position, so after a failure the on-demand parser finds it. The message
 quotes no text, because a source's definition holds passwords.
+
+## Release 0.3.0
+
+A minimal Debian 12 root from `mmdebstrap`, an ordinary user with `sudo`, and a clone of a `file://` URL at `c134eb64`, on three CPUs of a busy machine.
+The compiler cache was the host's. The tests ran in a network namespace, after their installation steps.
+
+| Step | Result |
+| --- | --- |
+| `scripts/demo` | 603 answers checked, none wrong |
+| `scripts/test` | 1,619 unit and 876 other tests passed, and 22 failed as expected. 50 were skipped for lack of root, the Python driver or public data. One failed, for links to three journal entries that later commits added. No package was missing. |
+| The checkout profile on the Debian package in another minimal root, and on the archive | 8,304 and 7,472 answers checked, none wrong |
+
+The changelog's upgrade steps had been written from the code, and only those for mappings and node deletes had been tried on 0.2.1. Now `tests/upgrade/test_*_steps.py`
+does what a user did on 0.2.1, upgrades the cluster, shows the failure that the changelog predicts, and applies its remedy. No step was wrong.
+A comparison of both releases' options, settings, metrics, routes and status fields found one omission: two removed options of `import` had no step.
+The grant of `DescribeConfigs` and the re-keying of a topic were not tried in an upgrade, and the limit of stream hashes only with a lowered setting.
+
+Repeated at `ef37ebc9`: `scripts/demo` passed. `scripts/test` failed only `test_cluster_version_is_raised` on the new archive of 0.3.0, which has no version to raise. That case is now left out.

@@ -30,7 +30,9 @@ The [quorum rule](six-voters.md) counts a site as one domain, because a site los
 **Wrong guess.** The 145 ms were first blamed on a new leader's old progress reports, which would mark healthy replicas as impaired. Ignoring that mark for local replicas changed no figure, and was removed.
 
 One of 1,000 random seeds exceeded the simulation's 20 s for a source to catch up: its operator had to skip dozens of invalid messages one by one, at 0.65 s each.
-Seeds with sites have 60 s for that step.
+Raising that limit to 60 s for seeds with sites was a mistake, and is undone. A halt waited for the consumer's next heartbeat, 100 ms after the previous one; it is now submitted at once.
+Without sites, a skip and the next halt take 110 instead of 132 ms. The rest is round trips: the command's barrier and commit, two confirmations of the schema, and the halt's commit.
+The seed takes another course now, so its passing proves little. 1,500 seeds pass with 20 s.
 
 No timeout of the servers had to change. Witnesses are chosen from the gateway's site first, and one in another site never moves to the front of the list.
 

@@ -66,6 +66,8 @@ Two single runs of later code, on 10 CPUs of a busy machine:
 
 ## Not reached
 
+Later work: [joined tiles](joined-tiles.md) and [replica warming](replica-warming.md).
+
 - The target of 500 µs, of which 150 are for the merchant. See the profile above.
 - A read behind the tiles' epoch reverts every later change, at about 0.4 µs each. In overload reads fall behind, and decoding and applying logged rows took about 6% of all samples.
   Aggregates of each epoch's changes would make that one merge per epoch.
