@@ -353,9 +353,16 @@ void SourceRegistry::skip_message(std::string name, MessagePosition position,
       updates.push_back(make_replay_barrier(timeline, name));
     return updates;
   };
-  apply_change(
+  const Result<SourceState> source = read_source(context_.get_timeline(), name);
+  const auto change =
       std::make_shared<Change>(Change{std::move(name), command, context_.loop.get_time() + timeout,
-                                      std::move(callback), std::move(build_updates)}));
+                                      std::move(callback), std::move(build_updates)});
+  // The command is conditional on the halted lease, so only a refusal needs the newest state.
+  if (source && find_halted_message(source->lease.halt_cause) == position) {
+    if (Result<UpdateMetadata> update = build_command(*change))
+      return submit_change(change, *std::move(update));
+  }
+  apply_change(change);
 }
 
 void SourceRegistry::clear_quarantine(std::string name, CommandIdentity command, Duration timeout,
@@ -379,6 +386,7 @@ void SourceRegistry::clear_quarantine(std::string name, CommandIdentity command,
 
 Result<UpdateMetadata> SourceRegistry::build_command(Change& change) const {
   const EpochTimeline& timeline = context_.get_timeline();
+  RETURN_IF_ERROR(check_restore_is_complete(timeline));
   MetadataCondition last_command{make_command_key(change.name)};
   last_command.value = timeline.get_metadata().find_value(last_command.key);
   if (change.command.id != 0 && last_command.value) {
@@ -405,18 +413,18 @@ void SourceRegistry::apply_change(const std::shared_ptr<Change>& change) {
   context_.gateway.fetch_catalog(
       get_remaining_time(*change), [this, change](const Result<CatalogPtr>& catalog) {
         if (!catalog) return change->callback(catalog.get_error());
-        if (const Status status = check_restore_is_complete(context_.get_timeline()); !status)
-          return change->callback(status.get_error());
         Result<UpdateMetadata> command = build_command(*change);
         if (!command) return change->callback(command.get_error());
-        context_.gateway.submit_command(
-            *std::move(command), get_remaining_time(*change), [this, change](Result<Epoch> epoch) {
-              if (epoch || epoch.get_error().code != ErrorCode::kSequenceConflict) {
-                return change->callback(std::move(epoch));
-              }
-              context_.loop.start_timer(kConflictRetryDelay,
-                                        [this, change] { apply_change(change); });
-            });
+        submit_change(change, *std::move(command));
+      });
+}
+
+void SourceRegistry::submit_change(const std::shared_ptr<Change>& change, UpdateMetadata command) {
+  context_.gateway.submit_command(
+      std::move(command), get_remaining_time(*change), [this, change](Result<Epoch> epoch) {
+        if (epoch || epoch.get_error().code != ErrorCode::kSequenceConflict)
+          return change->callback(std::move(epoch));
+        context_.loop.start_timer(kConflictRetryDelay, [this, change] { apply_change(change); });
       });
 }
 

@@ -62,6 +62,7 @@ class SourceRegistry {
   Result<UpdateMetadata> build_command(Change& change) const;
   // Repeats while the source's lease changes concurrently.
   void apply_change(const std::shared_ptr<Change>& change);
+  void submit_change(const std::shared_ptr<Change>& change, UpdateMetadata command);
   Duration get_remaining_time(const Change& change) const;
 
   const SourceContext& context_;

@@ -94,8 +94,9 @@ class TopicReader {
 
   // Succeeds once the consumer stops, there are more partitions to read, or the fetch size changes.
   Status run_session() {
-    // After a takeover, this gateway's schema may be older than the one that the PUT checked.
-    RETURN_IF_ERROR(set_catalog(channel_.fetch_confirmed_catalog()));
+    // Only the newest schema may halt the source. Confirming it takes two round trips.
+    if (!set_catalog(channel_.get_catalog()))
+      RETURN_IF_ERROR(set_catalog(channel_.fetch_confirmed_catalog()));
     if (!source_.lease.halt_cause.empty() && !halted_message_) return make_resume_request();
     TopicSession session(
         create_client_, source_.definition, source_.binding,
@@ -211,6 +212,7 @@ class TopicReader {
                                           : converter_.convert_message(entry.get_source_message());
     // The producer may have used a schema that this gateway has not received yet.
     if (!events && !std::exchange(is_catalog_confirmed_, true)) {
+      post_batches();  // A halt waits for their acceptance, which overlaps with the confirmation.
       RETURN_IF_ERROR(set_catalog(channel_.fetch_confirmed_catalog()));
       events = converter_.convert_message(entry.get_source_message());
     }

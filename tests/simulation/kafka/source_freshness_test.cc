@@ -57,6 +57,11 @@ class HaltedSourceTest : public ClusterTestFixture {
     ASSERT_TRUE(*process.get_exit_status());
   }
 
+  bool is_halted() {
+    const EpochTimeline& timeline = get_gateway(gateways.size() - 1).get_timeline();
+    return timeline.get_newest_entry().watermarks->find_oldest_halted({}).has_value();
+  }
+
   void append_invalid_message() { topic.partitions[0].records.push_back({.value = "invalid"}); }
 
   SimulatedTopic topic;
@@ -64,21 +69,32 @@ class HaltedSourceTest : public ClusterTestFixture {
 };
 
 TEST_F(HaltedSourceTest, HaltDoesNotWaitForAHeartbeat) {
-  const auto is_halted = [&] {
-    return get_gateway(gateways.size() - 1)
-        .get_timeline()
-        .get_newest_entry()
-        .watermarks->find_oldest_halted({})
-        .has_value();
-  };
   for (int offset = 0; offset < 20; ++offset) {
     append_invalid_message();
     // A fetch takes up to 42 ms, and heartbeats are 100 ms apart.
-    ASSERT_TRUE(simulator.scheduler.run_until(is_halted, 80ms)) << offset;
+    ASSERT_TRUE(simulator.scheduler.run_until([&] { return is_halted(); }, 80ms)) << offset;
     send_command("POST", fmt::format(R"({{"partition": 0, "offset": {}}})", offset),
                  "/v1/sources/topic/skip");
     run_for(500ms + offset * 7ms);
   }
+}
+
+TEST_F(HaltedSourceTest, SkipAndNextHaltTakeFewRoundTrips) {
+  constexpr int kSkipCount = 20;
+  constexpr Duration kRoundTrip = 30ms;
+  for (int index = 0; index <= kSkipCount; ++index) {
+    topic.partitions[0].records.push_back({.value = R"({"op": "noop"})"});
+    append_invalid_message();
+  }
+  simulator.network.conditions = {.min_latency = kRoundTrip / 2, .max_latency = kRoundTrip / 2};
+  run_for(2s);
+  const auto start_time = simulator.scheduler.get_elapsed_time();
+  for (int offset = 1; offset < 2 * kSkipCount; offset += 2) {
+    send_command("POST", fmt::format(R"({{"partition": 0, "offset": {}}})", offset),
+                 "/v1/sources/topic/skip");
+    ASSERT_TRUE(simulator.scheduler.run_until([&] { return is_halted(); }, 1s)) << offset;
+  }
+  EXPECT_LT((simulator.scheduler.get_elapsed_time() - start_time) / kRoundTrip, 10 * kSkipCount);
 }
 
 TEST_F(HaltedSourceTest, QueryFailsAtOnceUntilAnotherGatewayHasDeletedTheSource) {
