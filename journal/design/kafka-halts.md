@@ -39,6 +39,11 @@ A mark that tells the consumer to skip a message would race with a schema change
 raises the partition's start offset, in the same write that ends the halt. An explicit start offset used to discard the anchor, so a log
 that was replaced during a long halt would have gone unnoticed. The anchor now also applies one offset further.
 
+**Time per skip.** Simulation seed 5011 with `--replay-threads 3` had sites 30 ms apart and 31 invalid messages after its faults. At 0.65 s for each, it exceeded the 20 s of recovery.
+Each confirmation of the newest state takes two round trips or more, and a skip needed three beside its commits. Two are gone: a session starts with its gateway's schema, which is at least
+that of the lease, and the skip is conditional on the halted lease anyway. The third, before a halt, overlaps with the acceptance of the preceding batch. From a skip to the next halt takes
+9.1 round trips instead of 16.7. The seed takes 0.43 s for each, of which 0.27 s are the operator's three reads.
+
 The old quarantine made a source wait when it was full. That contradicts `"on_invalid": "skip"`, so beyond its limits the source only counts.
 
 ## Compaction

@@ -410,13 +410,13 @@ Result<UpdateMetadata> SourceRegistry::build_command(Change& change) const {
 }
 
 void SourceRegistry::apply_change(const std::shared_ptr<Change>& change) {
-  context_.gateway.fetch_catalog(
-      get_remaining_time(*change), [this, change](const Result<CatalogPtr>& catalog) {
-        if (!catalog) return change->callback(catalog.get_error());
-        Result<UpdateMetadata> command = build_command(*change);
-        if (!command) return change->callback(command.get_error());
-        submit_change(change, *std::move(command));
-      });
+  context_.gateway.fetch_catalog(get_remaining_time(*change),
+                                 [this, change](const Result<CatalogPtr>& catalog) {
+                                   if (!catalog) return change->callback(catalog.get_error());
+                                   Result<UpdateMetadata> command = build_command(*change);
+                                   if (!command) return change->callback(command.get_error());
+                                   submit_change(change, *std::move(command));
+                                 });
 }
 
 void SourceRegistry::submit_change(const std::shared_ptr<Change>& change, UpdateMetadata command) {

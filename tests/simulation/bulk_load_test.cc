@@ -1,8 +1,11 @@
 // Faults at chosen points of a bulk load, which random ones rarely reach.
 #include <gmock/gmock.h>
 
+#include "rpc/stream_state_messages.h"
 #include "tests/simulation/bulk_loader.h"
 #include "tests/simulation/fault_injector.h"
+#include "tests/simulation/gateway_apis.h"
+#include "tools/backup/backup_snapshot.h"
 
 namespace epochgraph::simulation {
 namespace {
@@ -116,6 +119,28 @@ class BulkLoadTest : public testing::TestWithParam<std::uint64_t> {
   std::map<MessageType, std::uint64_t> message_counts_;
 };
 INSTANTIATE_TEST_SUITE_P(Seeds, BulkLoadTest, testing::Range<std::uint64_t>(1, 4));
+
+TEST_P(BulkLoadTest, BackupTakesNoSnapshotBeforeTheCommit) {
+  SimulatedTopic topic;
+  GatewayApis apis(simulator_, cluster_, topic);
+  apis.install_apis();
+  bool drops_runs = false;
+  start_load([&](ServerId, MessageType type, std::string_view) {
+    return drops_runs && type == RunDelivery::kType;
+  });
+  drops_runs = true;
+  Epoch snapshot_epoch;
+  const ClientProcess backup(simulator_, [&] {
+    ApiClient client(apis.make_client_options());
+    snapshot_epoch = fetch_closed_snapshot(client, 300s, /*includes_sources=*/true).epoch;
+  });
+  simulator_.scheduler.run_for(2s);
+  EXPECT_EQ(message_counts_[StreamStateRequest::kType], 0);
+  drops_runs = false;
+  wait_until([&] { return backup.get_exit_status().has_value(); });
+  expect_loaded_graph();
+  EXPECT_GE(snapshot_epoch, get_load().commit_epoch);
+}
 
 TEST_P(BulkLoadTest, RepairsRunsIfNoReplicaHasAll) {
   start_load([this](ServerId receiver, MessageType type, std::string_view payload) {

@@ -16,19 +16,22 @@ constexpr Duration kRenewalInterval = 2s;
 constexpr Duration kRenewalTimeout = 3s;
 constexpr Duration kRetryDelay = 200ms;
 
-// Sets no max_staleness_ms, which a halted or lagging source would fail.
-void wait_until_closed(ApiClient& client, Epoch epoch) {
+// Returns a readable epoch from `epoch` on. Sets no max_staleness_ms, which a halted or lagging
+// source would fail.
+Epoch wait_until_closed(ApiClient& client, Epoch epoch) {
   const JsonDocument reply(get_or_throw(client.send_request(
       {"POST", "/v1/query", fmt::format(R"({{"query":"RETURN 1","min_epoch":{}}})", epoch)})));
   if (!reply["closed"].get_bool()) {
     throw_error(ErrorCode::kUnavailable, "epochs are not closing; see `epochgraph status`");
   }
+  return Epoch(reply["epoch"].get_uint64().value());
 }
 
 // `min_epoch` keeps a deposed leader from supplying an old epoch.
 BackupManifest try_fetch_snapshot(ApiClient& client, Epoch min_epoch, bool includes_sources) {
   BackupManifest manifest;
-  StreamStateCursor cursor{min_epoch};
+  // The epochs of a bulk load in progress are never readable, although later ones close.
+  StreamStateCursor cursor{wait_until_closed(client, min_epoch)};
   if (includes_sources) cursor.last_source_key.value.emplace();
   for (bool is_last = false; !is_last;) {
     StreamStatePage page = get_or_throw(decode_from_string<StreamStatePage>(get_or_throw(
