@@ -519,6 +519,9 @@ twice a `max_log_bytes` of 64 or 256 MiB.
 
 ## Options and scenarios
 
+In `tests`, `/usr/bin/python3 -m history.run --output-directory DIR` records and checks one history. `history.payments.run` does so for the
+[payments workload](independent-check-of-0.3.0.md), and its `--help` lists its further options.
+
 | Option | Effect |
 | --- | --- |
 | `--scenarios` | A list of those below; by default all that the other options allow |

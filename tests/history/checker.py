@@ -6,7 +6,7 @@ reply was sent before its `end`.
 
 import multiprocessing
 import os
-from typing import Optional
+from typing import Callable, Optional
 
 from history.bulk_loads import check_bulk_loads, check_restored_rows
 from history.growth import DELETE_STREAM, is_throttled_for
@@ -95,15 +95,16 @@ def check_rows(history: History, report: Report, shard: int = 0, shard_count: in
                 report.check("rows", is_equal, statement, rows, expected, read)
 
 
-def check_rows_in_parallel(history: History, report: Report) -> None:
+def check_in_parallel(check: Callable, history: History, report: Report, shard_size: int) -> None:
+    """Calls `check` as check_rows is called, in one process per `shard_size` reads."""
     context = multiprocessing.get_context("fork")  # The children inherit the history.
-    shard_count = min(len(os.sched_getaffinity(0)), len(history.reads) // READS_PER_PROCESS + 1)
+    shard_count = min(len(os.sched_getaffinity(0)), len(history.reads) // shard_size + 1)
     shard_reports = context.Queue()
 
     def check_shard(shard: int) -> None:
         shard_report = Report()
         try:
-            check_rows(history, shard_report, shard, shard_count)
+            check(history, shard_report, shard, shard_count)
         except Exception as error:
             shard_report.check("checker_error", False, repr(error))
         shard_reports.put(shard_report)
@@ -300,17 +301,11 @@ def check_minorities(history: History, report: Report) -> None:
                     report.check("minority", seq <= history.sent[stream].get(start), stream, record)
 
 
-def check_history(records: list[dict], slack_ms: Optional[float] = None) -> Report:
-    """`records` is sorted by `start`. Without `slack_ms`, timing is not checked."""
-    history, report = History(records), Report()
+def check_protocol(history: History, report: Report, slack_ms: Optional[float]) -> None:
+    """Runs the checks that apply to any workload. Without `slack_ms`, timing is not checked."""
     for check in (check_labels, check_ingestion, check_sessions, check_errors):
         check(history, report)
-    check_rows_in_parallel(history, report)
-    check_schema_changes(history, report)
-    check_bulk_loads(history, report)
-    check_restored_rows(history, report)
     check_tokens(history, report)
-    check_quarantine(history, report)
     check_resource_limits(history, report)
     check_minorities(history, report)
     check_restarted_gateways(history, report)
@@ -323,4 +318,15 @@ def check_history(records: list[dict], slack_ms: Optional[float] = None) -> Repo
         report.counts["replies not closed"] += not read["reply"]["closed"]
     for stream, accepted in history.accepted.items():
         report.counts[f"position {stream}"] = accepted.get(float("inf"))
+
+
+def check_history(records: list[dict], slack_ms: Optional[float] = None) -> Report:
+    """`records` is sorted by `start`."""
+    history, report = History(records), Report()
+    check_protocol(history, report, slack_ms)
+    check_in_parallel(check_rows, history, report, READS_PER_PROCESS)
+    check_schema_changes(history, report)
+    check_bulk_loads(history, report)
+    check_restored_rows(history, report)
+    check_quarantine(history, report)
     return report

@@ -18,8 +18,9 @@ import tomllib
 from pathlib import Path
 from typing import Iterator, Optional
 
+from harness import cluster as cluster_module
 from harness.client import wait_until
-from harness.cluster import BINARY, is_process_running, run_command
+from harness.cluster import is_process_running, run_command
 from history.clocks import NodeClocks
 from history.credentials import SecurableCluster, replace_file
 from history.delayed_links import delay_packets
@@ -57,6 +58,7 @@ class FaultInjector:
         self.cluster, self.recorder, self.stack = cluster, recorder, stack
         self.disk_type, self.is_isolated, self.clocks = disk_type, bool(disk_type), clocks
         self.disks, self.config_path = {}, cluster.directory / "cluster.toml"
+        self.binaries: dict[str, Path] = {}  # Of the nodes that run another release.
         self.load_nodes()
         self.last_number = max(map(parse_number, self.nodes))
         self.last_port = max(map(int, re.findall(r':(\d+)"', self.config_path.read_text())))
@@ -126,7 +128,8 @@ class FaultInjector:
         return {"group": get_group_id(node_id)} if self.is_isolated else {}
 
     def start_node(self, node_id: str, may_exit: bool = False) -> None:
-        command = [BINARY, "cluster", "start", "--dir", self.cluster.directory, "--node", node_id]
+        binary = self.binaries.get(node_id, cluster_module.BINARY)
+        command = [binary, "cluster", "start", "--dir", self.cluster.directory, "--node", node_id]
         options = self.build_group_options(node_id)
         if self.clocks:
             options["env"] = self.clocks.build_environment(node_id)

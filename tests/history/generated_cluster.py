@@ -12,7 +12,7 @@ class GeneratedCluster(SecurableCluster):
     """Keeps the roles, failure domains, placement and credentials. Only the addresses change."""
 
     def __enter__(self) -> "GeneratedCluster":
-        self.directory.mkdir()
+        self.directory.mkdir(parents=True)
         self.generate_credentials(*self.flags)
         text = (self.directory / "credentials/nodes/cluster.toml").read_text()
         ports = itertools.count(self.base_port)

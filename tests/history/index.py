@@ -89,7 +89,8 @@ class History:
             stream, reply = record["stream"], record["reply"]
             if record["kind"] == "ingest" and not record["defect"]:
                 sent[stream].append((record["start"], record["last"]))
-                self.request_ends[stream].add(record["last"])
+                first_end = record["first"] if record.get("is_backfill") else record["last"]
+                self.request_ends[stream].update(range(first_end, record["last"] + 1))
             if "acknowledged_seq" in reply:
                 seq = reply.get("accepted_seq", reply["acknowledged_seq"])
                 accepted[stream].append((record["end"], seq))

@@ -142,7 +142,8 @@ class Connection:
     def format_request(self, record: dict, method: str, path: str, body: str) -> str:
         """Without `token` in the record, uses the token of the least privileged role."""
         tokens = self.recorder.load_config()["tokens"]
-        token = record["token"] if "token" in record else tokens.get(REQUIRED_ROLES[record["kind"]])
+        role = "admin" if "request_id" in record else REQUIRED_ROLES[record["kind"]]
+        token = record["token"] if "token" in record else tokens.get(role)
         headers = f"Host: {self.gateway['http']}\r\nContent-Length: {len(body)}\r\n"
         if token:
             headers += f"Authorization: Bearer {token}\r\n"

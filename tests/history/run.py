@@ -11,6 +11,7 @@ import sys
 import time
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
+from typing import Callable
 
 from harness.client import Client, wait_until
 from harness.cluster import REPOSITORY
@@ -45,8 +46,8 @@ SETTINGS = {
 }
 
 
-def parse_arguments() -> argparse.Namespace:
-    parser = argparse.ArgumentParser(description=__doc__)
+def build_parser(description: str) -> argparse.ArgumentParser:
+    parser = argparse.ArgumentParser(description=description)
     parser.add_argument("--output-directory", type=Path, required=True)
     parser.add_argument("--seconds", type=float, default=300, help="minimum duration")
     parser.add_argument("--scenarios", default=",".join(SCENARIOS), help="run at least once each")
@@ -77,6 +78,10 @@ def parse_arguments() -> argparse.Namespace:
     parser.add_argument("--slack-ms", type=float, default=50, help="allowed past a deadline")
     parser.add_argument("--skip-timing", action="store_true", help="for a slow or busy machine")
     parser.add_argument("--check-only", action="store_true", help="check an existing history")
+    return parser
+
+
+def parse_arguments(parser: argparse.ArgumentParser) -> argparse.Namespace:
     arguments = parser.parse_args()
     arguments.generated_layout |= arguments.sites
     if arguments.generated_layout:
@@ -110,6 +115,20 @@ def produce_messages(kafka: Kafka, recorder: Recorder, seed: int) -> None:
 
 
 @contextlib.contextmanager
+def run_until_stopped(directory: Path, commands: list, run_kafka_producer: Callable[[], None]):
+    """Runs the clients during the block. They must exit once `directory` has the file `stop`."""
+    processes = [subprocess.Popen(command, cwd=REPOSITORY / "tests") for command in commands]
+    with ThreadPoolExecutor(1) as pool:
+        kafka_producer = pool.submit(run_kafka_producer)
+        try:
+            yield
+        finally:
+            (directory / "stop").touch()
+            exit_codes = [process.wait(120) for process in processes]
+        kafka_producer.result()
+    assert not any(exit_codes), f"client exit codes {exit_codes}"
+
+
 def run_clients(arguments: argparse.Namespace, recorder: Recorder, kafka: Kafka):
     clients = [("run_producer", name) for name in [*workload.HTTP_STREAMS, "bulk"]]
     clients += [("run_reader", f"reader{index}") for index in range(arguments.readers)]
@@ -118,16 +137,9 @@ def run_clients(arguments: argparse.Namespace, recorder: Recorder, kafka: Kafka)
     commands = [[sys.executable, "-m", "history.clients", directory, *item] for item in clients]
     if DRIVER_PYTHON.exists():
         commands.append([DRIVER_PYTHON, "-m", "history.bolt_client", directory])
-    processes = [subprocess.Popen(command, cwd=REPOSITORY / "tests") for command in commands]
-    with ThreadPoolExecutor(1) as pool:
-        kafka_producer = pool.submit(produce_messages, kafka, recorder, arguments.seed)
-        try:
-            yield
-        finally:
-            (directory / "stop").touch()
-            exit_codes = [process.wait(120) for process in processes]
-        kafka_producer.result()
-    assert not any(exit_codes), f"client exit codes {exit_codes}"
+    return run_until_stopped(
+        directory, commands, lambda: produce_messages(kafka, recorder, arguments.seed)
+    )
 
 
 def record_final_reads(recorder: Recorder, gateways: list[dict], seed: int) -> None:
@@ -236,6 +248,31 @@ def record_healthy_interval(injector: FaultInjector) -> None:
         metrics_file.write(injector.cluster.create_client().send_request("GET", "/metrics").body)
 
 
+def run_scenarios(runner: ScenarioRunner, scenarios: list[str], min_duration_s: float) -> None:
+    deadline = time.monotonic() + min_duration_s
+    record_healthy_interval(runner.injector)
+    for count, scenario in enumerate(itertools.cycle(scenarios), 1):
+        runner.run_scenario(scenario)
+        record_healthy_interval(runner.injector)
+        if count >= len(scenarios) and time.monotonic() > deadline:
+            break
+
+
+def record_client_config(
+    arguments: argparse.Namespace, recorder: Recorder, cluster: SecurableCluster, **fields: object
+) -> dict:
+    config = {
+        "seed": arguments.seed,
+        "ca_path": cluster.ca_path and str(cluster.ca_path),
+        "bulk_request_size": arguments.bulk_request_size,
+        "client_delay_s": arguments.client_delay_ms / 1000,
+        "wall_clock_offset_s": time.time() - time.monotonic(),
+        **fields,
+    }
+    recorder.write_record({"kind": "config", "start": 0, **config})
+    return config
+
+
 def record_history(arguments: argparse.Namespace, directory: Path, is_isolated: bool) -> None:
     directory.mkdir(parents=True)
     recorder = Recorder(directory)
@@ -257,14 +294,7 @@ def record_history(arguments: argparse.Namespace, directory: Path, is_isolated: 
             recreation.begin_restore(injector)
         else:
             cluster.create_client().put_schema(workload.BASE_SCHEMA)
-        config = {
-            "seed": arguments.seed,
-            "ca_path": cluster.ca_path and str(cluster.ca_path),
-            "bulk_request_size": arguments.bulk_request_size,
-            "client_delay_s": arguments.client_delay_ms / 1000,
-            "wall_clock_offset_s": time.time() - time.monotonic(),
-        }
-        recorder.write_record({"kind": "config", "start": 0, **config})
+        config = record_client_config(arguments, recorder, cluster)
         scenarios = select_scenarios(arguments, injector)
         runner = ScenarioRunner(injector, kafka, arguments.seed, config, scenarios)
         backup_directory = directory.parent / "bulk-backup"
@@ -276,13 +306,7 @@ def record_history(arguments: argparse.Namespace, directory: Path, is_isolated: 
             if arguments.recreate:
                 recreation.finish_restore(injector)
                 put_source()
-            deadline = time.monotonic() + arguments.seconds
-            record_healthy_interval(injector)
-            for count, scenario in enumerate(itertools.cycle(scenarios), 1):
-                runner.run_scenario(scenario)
-                record_healthy_interval(injector)
-                if count >= len(scenarios) and time.monotonic() > deadline:
-                    break
+            run_scenarios(runner, scenarios, arguments.seconds)
             if arguments.bulk_loads:
                 bulk_loads.record_backup(injector, backup_directory)
                 record_healthy_interval(injector)
@@ -310,7 +334,7 @@ def enter_private_namespaces() -> bool:
         subprocess.run(["ip", "link", "set", "lo", "up"], check=True)
         return True
     if subprocess.run([*UNSHARE, "true"], capture_output=True).returncode == 0:
-        os.execvp(UNSHARE[0], [*UNSHARE, sys.executable, "-m", "history.run", *sys.argv[1:]])
+        os.execvp(UNSHARE[0], [*UNSHARE, sys.executable, *sys.orig_argv[1:]])
     print("SKIPPED: network partitions and full disks need root.")
     return False
 
@@ -326,7 +350,7 @@ def list_loop_stalls(log_directory: Path) -> list[str]:
 
 
 def main() -> int:
-    arguments = parse_arguments()
+    arguments = parse_arguments(build_parser(__doc__))
     directory = arguments.output_directory.resolve() / "history"
     if not arguments.check_only:
         record_history(arguments, directory, enter_private_namespaces())

@@ -1,0 +1,1 @@
+"""Recorded histories of checkouts on hubs, with SQLite as the reference."""
