@@ -139,6 +139,7 @@ figures are those of the commits that they describe; [docs/](../docs) has the cu
 - [The planner's rules and their thresholds](design/planner-rules.md)
 - [Where the production profile spends CPU and memory](design/production-profile-costs.md)
 - [A checkout in one request: request ids, query sets and statistics](design/checkout-requests.md)
+- [Checkouts that carry their payment: overload, admission and the oracle](design/carried-checkouts.md)
 - [Server cores at peak load](design/cores-at-peak.md)
 - [A pipeline for apply, and reads that do not sleep](design/apply-pipeline.md)
 - [Stalls of apply, sleeping workers, and every resident byte](design/apply-stalls.md)

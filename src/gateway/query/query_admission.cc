@@ -1,5 +1,7 @@
 #include "gateway/query/query_admission.h"
 
+#include <absl/container/inlined_vector.h>
+
 #include <algorithm>
 
 #include "gateway/deadline.h"
@@ -9,8 +11,17 @@ namespace {
 
 // A request is refused on arrival while the queue's delay exceeds this fraction of its timeout.
 constexpr int kQueueDelayDivisor = 8;
+// Requests that wait for one epoch join the queue together, also without an overload. So the former
+// fraction bounds their projected delay, and this one the queue's own.
+constexpr int kBurstDelayDivisor = 3;
 // This fraction of the limits on pending queries is reserved for cheap ones.
 constexpr int kReserveDivisor = 16;
+
+Status check_queue_delay(Duration delay, Duration max_delay) {
+  if (delay <= max_delay) return {};
+  return make_error(ErrorCode::kThrottled, "overloaded: queries wait {} ms to start",
+                    convert_to_milliseconds(delay));
+}
 
 }  // namespace
 
@@ -29,7 +40,11 @@ std::size_t compute_input_bytes(const QueryRequest& input) {
   return byte_count;
 }
 
-QueryAdmission::QueryAdmission(const GatewaySettings& settings, const StatementRunner& runner,
+bool may_wait_for_epoch(const QueryRequest& input) {
+  return input.events || input.options.min_epoch || !input.options.min_positions.empty();
+}
+
+QueryAdmission::QueryAdmission(const GatewaySettings& settings, StatementRunner& runner,
                                const SharedQueryLoad& load)
     : settings_(settings), runner_(runner) {
   pending_statement_count_.share_total_with(load.pending_statement_count);
@@ -39,8 +54,20 @@ QueryAdmission::QueryAdmission(const GatewaySettings& settings, const StatementR
 Status QueryAdmission::admit_request(const QueryRequest& input, std::size_t input_bytes,
                                      MonotonicTime now) {
   RETURN_IF_ERROR(check_request(input, input_bytes, now));
+  if (may_wait_for_epoch(input)) RETURN_IF_ERROR(reserve_capacity(input, now));
   pending_statement_count_.add_amount(std::max<std::int64_t>(std::ssize(input.statements), 1));
   pending_bytes_.add_amount(static_cast<std::int64_t>(input_bytes));
+  return {};
+}
+
+Status QueryAdmission::reserve_capacity(const QueryRequest& input, MonotonicTime now) {
+  const Duration max_delay = input.options.timeout / kQueueDelayDivisor;
+  absl::InlinedVector<ProjectedQueue*, 32> queues;
+  for (const Statement& statement : input.statements) {
+    queues.push_back(&runner_.get_projected_queue(runner_.predict_cost(statement.text)));
+    RETURN_IF_ERROR(check_queue_delay(queues.back()->get_delay(now), max_delay));
+  }
+  for (ProjectedQueue* queue : queues) queue->add_statement(now);
   return {};
 }
 
@@ -78,24 +105,21 @@ Status QueryAdmission::check_request(const QueryRequest& input, std::size_t inpu
                       "the request has {} queries; max_statements_per_request is {}",
                       input.statements.size(), settings_.max_statements_per_request);
   }
+  const Duration max_delay =
+      options.timeout / (may_wait_for_epoch(input) ? kBurstDelayDivisor : kQueueDelayDivisor);
   // Without load, the statements' costs make no difference.
   if (runner_.get_queued_count() == 0 &&
-      check_load(CostClass::kUnknown, options.timeout, input_bytes, now))
+      check_load(CostClass::kUnknown, max_delay, input_bytes, now))
     return {};
   for (const Statement& statement : input.statements) {
-    RETURN_IF_ERROR(
-        check_load(runner_.predict_cost(statement.text), options.timeout, input_bytes, now));
+    RETURN_IF_ERROR(check_load(runner_.predict_cost(statement.text), max_delay, input_bytes, now));
   }
-  return check_load(CostClass::kCheap, options.timeout, input_bytes, now);
+  return check_load(CostClass::kCheap, max_delay, input_bytes, now);
 }
 
-Status QueryAdmission::check_load(CostClass cost, Duration timeout, std::size_t input_bytes,
+Status QueryAdmission::check_load(CostClass cost, Duration max_delay, std::size_t input_bytes,
                                   MonotonicTime now) const {
-  if (const Duration delay = runner_.get_queue_delay(cost, now);
-      delay > timeout / kQueueDelayDivisor) {
-    return make_error(ErrorCode::kThrottled, "overloaded: queries wait {} ms to start",
-                      convert_to_milliseconds(delay));
-  }
+  RETURN_IF_ERROR(check_queue_delay(runner_.get_queue_delay(cost, now), max_delay));
   const std::int64_t pending_count = pending_statement_count_.get_total();
   const std::int64_t pending_bytes = pending_bytes_.get_total();
   const auto get_share = [&](std::int64_t limit) {

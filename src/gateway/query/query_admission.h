@@ -7,10 +7,11 @@
 namespace epochgraph {
 
 std::size_t compute_input_bytes(const QueryRequest& input);
+bool may_wait_for_epoch(const QueryRequest& input);
 
 class QueryAdmission {
  public:
-  QueryAdmission(const GatewaySettings& settings, const StatementRunner& runner,
+  QueryAdmission(const GatewaySettings& settings, StatementRunner& runner,
                  const SharedQueryLoad& load);
 
   // An accepted request is pending until release_request.
@@ -23,11 +24,13 @@ class QueryAdmission {
 
  private:
   Status check_request(const QueryRequest& input, std::size_t input_bytes, MonotonicTime now) const;
-  Status check_load(CostClass cost, Duration timeout, std::size_t input_bytes,
+  Status check_load(CostClass cost, Duration max_delay, std::size_t input_bytes,
                     MonotonicTime now) const;
+  // For a request that may wait for an epoch. Adds its statements to the projected queues.
+  Status reserve_capacity(const QueryRequest& input, MonotonicTime now);
 
   const GatewaySettings& settings_;
-  const StatementRunner& runner_;
+  StatementRunner& runner_;
   SharedCounter pending_statement_count_;
   SharedCounter pending_bytes_;
 };

@@ -80,7 +80,9 @@ bool QueryCoordinator::refuse_before_parsing(const Session& session) {
 
 void QueryCoordinator::execute_queries(QueryRequest& input, QueryCallback& callback) {
   view_.refresh_view();
-  if (input.session) input.session->set_last_timeout(input.options.timeout);
+  // The queue's delay alone does not rule out a request that may wait.
+  if (input.session)
+    input.session->set_last_timeout(may_wait_for_epoch(input) ? 0s : input.options.timeout);
   const MonotonicTime now = loop_.get_time();
   QuerySetPtr query_set = preparer_.expand_query_set(input);
   const std::size_t input_bytes = compute_input_bytes(input);

@@ -52,7 +52,7 @@ class Session {
   bool is_blocked_in(std::uint64_t pass_number) const { return blocked_pass_ == pass_number; }
   void mark_blocked_in(std::uint64_t pass_number) { blocked_pass_ = pass_number; }
 
-  // The timeout of the session's latest request, or zero before the first.
+  // The timeout of the latest request. Zero before the first, and if it may wait for an epoch.
   Duration get_last_timeout() const { return last_timeout_; }
   void set_last_timeout(Duration timeout) { last_timeout_ = timeout; }
 

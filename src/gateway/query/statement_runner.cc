@@ -117,6 +117,7 @@ std::uint64_t StatementRunner::start_statement(StatementTask task, bool may_run_
 void StatementRunner::begin_execution(std::uint64_t id, Run& run, MonotonicTime now) {
   set_phase(run, Phase::kInteractive);
   run.start_time = now;
+  get_projected_queue(run.predicted_cost).record_start(run.queue_time, now);
   create_execution(run);
   continue_execution(id, run);
 }

@@ -30,6 +30,7 @@
 
 #include "base/shared_counter.h"
 #include "gateway/query/plan_costs.h"
+#include "gateway/query/projected_queue.h"
 #include "gateway/query/query_types.h"
 #include "gateway/query/read_dispatcher.h"
 #include "gateway/query/request_slots.h"
@@ -72,6 +73,7 @@ class StatementRunner final : private ReadListener {
   CostClass predict_cost(std::string_view text) const;
   // How long a new statement would wait for a slot; zero for an expensive one.
   Duration get_queue_delay(CostClass cost, MonotonicTime now) const;
+  ProjectedQueue& get_projected_queue(CostClass cost) { return get_admission(cost).projection; }
 
   // Whether this iteration of the loop has lasted so long that I/O handlers only queue their work.
   bool is_iteration_full(MonotonicTime now) const;
@@ -117,6 +119,7 @@ class StatementRunner final : private ReadListener {
   struct Admission {
     std::deque<std::uint64_t> queue;  // May hold the ids of statements that have ended.
     std::array<std::int64_t, 5> phase_counts{};
+    ProjectedQueue projection;
 
     std::int64_t get_count(Phase phase) const { return phase_counts[static_cast<int>(phase)]; }
   };
