@@ -84,7 +84,10 @@ class HttpProtocol final : public Protocol {
   void encode_query(const QueryTemplate& query_template, const Query& query,
                     std::string& output) override {
     const bool is_combined = !query_template.parts.empty();
-    if (is_combined && !options_.query_set.empty()) {
+    const bool is_write_only = query_template.text.empty();
+    if (is_write_only) {
+      body_ = R"({"queries":[])";
+    } else if (is_combined && !options_.query_set.empty()) {
       body_.clear();
       absl::StrAppend(&body_, R"({"query_set":")", options_.query_set, R"(","params":)",
                       query.parameters);
@@ -99,7 +102,7 @@ class HttpProtocol final : public Protocol {
       body_ += fmt::format(R"(,"min_positions":{{"{}":{}}})", options_.stream, query.min_position);
     }
     absl::StrAppend(&body_, query_options_, "}");
-    append_header(is_combined ? "/v1/queries" : "/v1/query", body_.size(), output);
+    append_header(is_combined || is_write_only ? "/v1/queries" : "/v1/query", body_.size(), output);
     output += body_;
   }
 

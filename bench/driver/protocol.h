@@ -63,6 +63,7 @@ class Protocol {
   virtual ~Protocol() = default;
   // The first request. Its reply also shows that the server is not paused.
   virtual void encode_handshake(std::string& output) = 0;
+  // An empty `query_template` sends only `query.events`.
   virtual void encode_query(const QueryTemplate& query_template, const Query& query,
                             std::string& output) = 0;
   virtual void encode_events(const EventBatch& batch, std::string& output) = 0;

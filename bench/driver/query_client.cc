@@ -17,6 +17,11 @@ constexpr std::size_t kMaxRequestsPerConnection = 64;
 // Bounds the time for which sending can delay the reading of replies.
 constexpr int kMaxWritesPerIteration = 32;
 constexpr const char* kNotSent = "NOT_SENT";
+// The servers accept a request_time for 30 s. Late retries add no load to a shorter run.
+constexpr Duration kFirstRetryDelay = 20s;
+constexpr Duration kMaxRetryAge = 29s;
+constexpr Duration kRetryInterval = 100ms;
+constexpr std::size_t kMaxRunningRetryCount = 256;
 
 void merge_latency_lists(std::vector<QueryLatencies>& total,
                          const std::vector<QueryLatencies>& other) {
@@ -83,6 +88,7 @@ void QueryClient::run_schedule(const Schedule& schedule) {
   for (MonotonicTime now, send_time; is_sending(now = get_monotonic_time());) {
     if (now >= send_time) {
       send_due_queries(now);
+      send_due_retries(now);
       send_time = now + options_.send_interval_us * 1us;
     }
     if (options_.is_busy_polling) {
@@ -94,8 +100,19 @@ void QueryClient::run_schedule(const Schedule& schedule) {
                            ? now + 1ms
                            : std::max({arrival_time_, send_time, now + kMinSleep}));
   }
-  while (count_in_flight() > resend_slots_.size()) pool_.poll_replies(get_monotonic_time() + 1ms);
+  while (count_in_flight() > resend_slots_.size() || !retries_.empty()) {
+    send_due_retries(get_monotonic_time());
+    pool_.poll_replies(get_monotonic_time() + 1ms);
+  }
   while (!resend_slots_.empty()) abandon_query(take_resend_slot());
+}
+
+std::size_t QueryClient::find_free_slot() {
+  if (free_slots_.empty()) {
+    free_slots_.push_back(slots_.size());
+    slots_.emplace_back();
+  }
+  return free_slots_.back();
 }
 
 bool QueryClient::is_query_due(MonotonicTime now) const {
@@ -109,14 +126,11 @@ std::optional<std::size_t> QueryClient::draw_query(MonotonicTime now) {
     scheduled_time = arrival_time_;
     arrival_time_ += convert_to_duration(-std::log1p(-random_.draw_fraction()) / options_.rate);
   }
-  if (free_slots_.empty()) {
-    free_slots_.push_back(slots_.size());
-    slots_.emplace_back();
-  }
-  const std::size_t slot = free_slots_.back();
+  const std::size_t slot = find_free_slot();
   PendingQuery& pending = slots_[slot];
   if (!source_.draw_query(random_, pending.query)) return std::nullopt;
   free_slots_.pop_back();
+  pending.is_retry = false;
   pending.known_position = max_position_;
   // A query that waits for an event is timed from that event's scheduled send.
   pending.scheduled_time = pending.query.min_position > 0
@@ -179,7 +193,44 @@ std::size_t QueryClient::take_resend_slot() {
   return slot;
 }
 
+void QueryClient::send_due_retries(MonotonicTime now) {
+  while (!retries_.empty() && retries_.begin()->first <= now &&
+         running_retry_count_ < kMaxRunningRetryCount) {
+    PendingQuery retry = std::move(retries_.extract(retries_.begin()).mapped());
+    retry.is_retry = true;
+    Connection* connection = pool_.acquire_idle_connection();
+    if (connection == nullptr) connection = pool_.find_busy_connection(kMaxRequestsPerConnection);
+    if (connection == nullptr) {
+      record_write(retry, {}, now);
+      continue;
+    }
+    connection->protocol->encode_query(QueryTemplate(), retry.query, connection->output);
+    const std::size_t slot = find_free_slot();
+    free_slots_.pop_back();
+    slots_[slot] = std::move(retry);
+    ++running_retry_count_;
+    pool_.add_request(*connection, {RequestKind::kQuery, slot});
+    pool_.flush_connection(*connection);
+  }
+}
+
+void QueryClient::record_write(const PendingQuery& pending, const Reply& reply, MonotonicTime now) {
+  if (reply.acknowledged_seq == 0 && now < pending.scheduled_time + kMaxRetryAge) {
+    const MonotonicTime first_time =
+        std::min(pending.scheduled_time + kFirstRetryDelay, schedule_.stop);
+    retries_.emplace(std::max(first_time, now + kRetryInterval), pending);
+    return;
+  }
+  statistics_.writes.push_back({pending.query.request_id, pending.query.request_time,
+                                reply.acknowledged_seq, pending.known_position, reply.position});
+}
+
 void QueryClient::handle_reply(Connection& connection, std::size_t slot, Reply& reply) {
+  if (slots_[slot].is_retry) {
+    --running_retry_count_;
+    free_slots_.push_back(slot);
+    return record_write(slots_[slot], reply, get_monotonic_time());
+  }
   if (reply.error_code == kNotExecuted) return resend_slots_.push_back(slot);
   if (reply.error_code.empty()) {
     const std::int64_t max_staleness_ms = target_.options.max_staleness_ms;
@@ -208,10 +259,8 @@ void QueryClient::record_outcome(std::size_t slot, Reply& reply) {
   const PendingQuery& pending = slots_[slot];
   free_slots_.push_back(slot);
   const bool is_answered = reply.error_code.empty();
-  if (!pending.query.events.empty() && reply.error_code != kNotSent) {
-    statistics_.writes.push_back({pending.query.request_id, pending.query.request_time,
-                                  reply.acknowledged_seq, pending.known_position, reply.position});
-  }
+  if (!pending.query.events.empty() && reply.error_code != kNotSent)
+    record_write(pending, reply, now);
   if (is_answered && reply.position > max_position_) {
     max_position_ = reply.position;
     statistics_.positions.push_back({reply.position, now});

@@ -81,15 +81,19 @@ class QueryClient {
     MonotonicTime scheduled_time;
     bool is_sampled = false;
     std::uint64_t known_position = 0;  // Of the stream, when the query was drawn.
+    bool is_retry = false;             // Only its events are sent again, and it is not measured.
   };
 
   std::size_t count_in_flight() const { return slots_.size() - free_slots_.size(); }
+  std::size_t find_free_slot();
   bool is_query_due(MonotonicTime now) const;
   std::optional<std::size_t> draw_query(MonotonicTime now);
   void send_due_queries(MonotonicTime now);
   void abandon_overdue_queries(MonotonicTime now);
   void abandon_query(std::size_t slot);
   std::size_t take_resend_slot();
+  void send_due_retries(MonotonicTime now);
+  void record_write(const PendingQuery& pending, const Reply& reply, MonotonicTime now);
   void handle_reply(Connection& connection, std::size_t slot, Reply& reply);
   void record_outcome(std::size_t slot, Reply& reply);
   void record_samples(Query query, const Reply& reply);
@@ -108,6 +112,9 @@ class QueryClient {
   std::vector<std::uint64_t> drawn_counts_;  // By template.
   // By template: sampled queries that failed. As many further queries are sampled.
   std::vector<std::uint64_t> missing_sample_counts_;
+  // By due time: failed queries with events. The oracle needs the position that a retry reports.
+  std::multimap<MonotonicTime, PendingQuery> retries_;
+  std::size_t running_retry_count_ = 0;
   std::uint64_t max_position_ = 0;
   QueryStatistics statistics_;
 };

@@ -18,6 +18,15 @@ CarriedPayments::CarriedPayments(const GraphShape& shape, const QueryScope& scop
     const RequestWrite& write = writes_[next_index_];
     mark_as_uncertain(make_carried_payment(shape_, write.request_id, write.request_time));
   }
+  // Both streams' positions grow with the epoch, so each write bounds its neighbours.
+  for (std::size_t index = next_index_ + 1; index < writes_.size(); ++index) {
+    writes_[index].min_stream_position =
+        std::max(writes_[index].min_stream_position, writes_[index - 1].min_stream_position);
+  }
+  for (std::size_t index = writes_.size(); index > next_index_ + 1; --index) {
+    writes_[index - 2].max_stream_position =
+        std::min(writes_[index - 2].max_stream_position, writes_[index - 1].max_stream_position);
+  }
 }
 
 void CarriedPayments::observe_event(const Event& event, std::uint64_t seq) {
@@ -44,8 +53,7 @@ void CarriedPayments::mark_as_uncertain(const Event& payment) {
     const PaymentScope& scope = scope_.get_payment_scope(kind);
     if (!scope_.includes_payment(scope, payment)) continue;
     const std::uint32_t node = kind == CheckoutQuery::kRingMerchants ? 0 : scope.get_node(payment);
-    TimestampMs& time = uncertain_times_.try_emplace({kind, node}, *payment.at).first->second;
-    time = std::min(time, *payment.at);
+    uncertain_times_[{kind, node}].insert(*payment.at);
   }
 }
 
@@ -54,7 +62,10 @@ bool CarriedPayments::is_answer_uncertain(const OracleQuery& query) const {
   std::uint32_t node = query.merchant.value_or(0);
   if (kind == CheckoutQuery::kCardHistory) node = query.card;
   const auto found = uncertain_times_.find({kind, node});
-  return found != uncertain_times_.end() && query.epoch_time >= found->second - kMaxClockErrorMs;
+  if (found == uncertain_times_.end()) return false;
+  const auto time =
+      found->second.upper_bound(query.epoch_time - scope_.get_payment_scope(kind).max_age);
+  return time != found->second.end() && query.epoch_time >= *time - kMaxClockErrorMs;
 }
 
 }  // namespace epochgraph::bench

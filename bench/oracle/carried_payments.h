@@ -4,6 +4,7 @@
 
 #include <absl/container/flat_hash_map.h>
 
+#include <set>
 #include <vector>
 
 #include "bench/driver/sample.h"
@@ -11,8 +12,9 @@
 
 namespace epochgraph::bench {
 
-// A payment is uncertain if its request had no acknowledgement, or was concurrent with the delete
-// of its card. The answers that can depend on it have no single expected value.
+// A payment is uncertain if neither its request nor a retry had an acknowledgement, or if it was
+// concurrent with the delete of its card. The answers that can depend on it have no single expected
+// value.
 class CarriedPayments {
  public:
   // `shape` and `scope` outlive this object.
@@ -33,8 +35,9 @@ class CarriedPayments {
   std::vector<RequestWrite> writes_;  // By position.
   std::size_t next_index_ = 0;
   absl::flat_hash_map<std::uint32_t, std::uint64_t> last_delete_seqs_;  // By card.
-  // By template and node: the time of the first uncertain payment.
-  absl::flat_hash_map<std::pair<CheckoutQuery, std::uint32_t>, TimestampMs> uncertain_times_;
+  // By template and node: the times of the uncertain payments.
+  absl::flat_hash_map<std::pair<CheckoutQuery, std::uint32_t>, std::set<TimestampMs>>
+      uncertain_times_;
 };
 
 }  // namespace epochgraph::bench

@@ -92,6 +92,7 @@ CheckResult check_samples(const Timeline& timeline, std::vector<Sample> samples,
                           std::vector<RequestWrite> writes) {
   CheckResult result = {.templates = get_checkout_templates(timeline.profile)};
   result.checked_counts.resize(result.templates.size());
+  result.unacknowledged_payment_count = std::ranges::count(writes, 0, &RequestWrite::position);
   if (samples.empty()) return result;
   std::ranges::stable_sort(samples, {}, [](const Sample& sample) {
     return std::pair(sample.position, sample.epoch_time);
@@ -148,6 +149,7 @@ std::string format_check_report(const CheckResult& result) {
   writer.begin_object().write_key("checked_answers").write_unsigned(checked_count);
   writer.write_key("wrong_answers").write_unsigned(result.wrong_count);
   writer.write_key("uncertain_answers").write_unsigned(result.uncertain_count);
+  writer.write_key("unacknowledged_payments").write_unsigned(result.unacknowledged_payment_count);
   writer.write_key("large_node_ratio")
       .write_float(static_cast<double>(result.large_node_count) / divisor);
   writer.write_key("large_device_ratio")

@@ -15,6 +15,7 @@ struct CheckResult {
   std::vector<std::uint64_t> checked_counts;  // By template.
   std::uint64_t wrong_count = 0;
   std::uint64_t uncertain_count = 0;  // Not checked; see CarriedPayments.
+  std::uint64_t unacknowledged_payment_count = 0;
   std::vector<std::string> first_mismatches;
   // Samples that expand a node, or in particular a device, with 1,000 or more edges. A merchant
   // counts with its expected initial degree.

@@ -61,6 +61,18 @@ def test_checks_checkouts_that_carry_their_payment(tmp_path: Path) -> None:
     assert len(report["checked_by_template"]) == 16
 
 
+def test_learns_the_outcomes_of_carried_payments_whose_requests_failed(tmp_path: Path) -> None:
+    report = run_benchmark(
+        *(tmp_path, "--profile", "checkout", "--flagged-accounts", 100, "--scale", 0.001),
+        *("--seconds", 5, "--query-rate", 20),
+        *("--fault", "pause-partition", "--fault-at", 0, "--fault-seconds", 3),
+        "--driver-args=--timeout-ms 1000 --max-staleness-ms 0 --connections 8 --carry-payments",
+    )
+    assert report["error_count"] > 0
+    assert report["unacknowledged_payments"] == 0
+    assert report["wrong_answers"] == 0
+
+
 def test_follower_checks_combined_requests_while_its_first_gateway_is_down(start_cluster, tmp_path):
     cluster = start_cluster(partitions=2, replicas=1)
     client = cluster.create_client()
