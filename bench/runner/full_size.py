@@ -20,6 +20,9 @@ RECOVERY_TIMEOUT_SECONDS = 900
 POLL_INTERVAL_SECONDS = 0.1
 # Until then, the status may describe the killed process.
 REPORT_EXPIRY_SECONDS = 2
+FILL_PROBE_SECONDS = 10
+RETENTION_SECONDS = 60
+MAX_WRITE_RATIO = 4
 PRINTED_RUN_FIGURES = [
     *("edge_count", "load_seconds", "bytes_per_edge", "peak_bytes_per_edge", "events_per_second"),
     *("queries_per_second", "query_p99_ms", "error_count", "cpu_us_per_query"),
@@ -81,12 +84,30 @@ def measure_recovery(cluster: LocalCluster, has_lost_disk: bool) -> float:
     raise BenchmarkError(f"{node['id']} does not serve after its start; last error: {last_error}")
 
 
+def fill_wal(benchmark: Benchmark, event_rate: float) -> None:
+    """Sends events until the WAL has the size at which the default settings write a checkpoint."""
+    cluster = benchmark.cluster
+    target_bytes = measure_checkpoint_bytes(cluster) / MAX_WRITE_RATIO
+    arguments = [*benchmark.get_driver_arguments(0, event_rate), "--warmup-seconds", 0]
+    start_bytes = sum_metric(cluster, "storage_wal_bytes")
+    benchmark.measure_run(arguments, FILL_PROBE_SECONDS)
+    wal_bytes = sum_metric(cluster, "storage_wal_bytes")
+    seconds = round((target_bytes - wal_bytes) * FILL_PROBE_SECONDS / (wal_bytes - start_bytes))
+    if seconds > 0:
+        log_progress(f"Filling the WAL with {event_rate:,.0f} events/s for {seconds} s")
+        benchmark.measure_run(arguments, seconds)
+    # One thread replays the retained epochs, which should not have this rate.
+    time.sleep(RETENTION_SECONDS)
+
+
 def measure_figures(benchmark: Benchmark, options: argparse.Namespace) -> dict:
     cluster = benchmark.cluster
     report = benchmark.collect_report()
     if failures := list_failures(report):
         raise BenchmarkError("\n".join(failures))
     figures = {name: report.get(name) for name in PRINTED_RUN_FIGURES}
+    if options.fill_wal:
+        fill_wal(benchmark, options.fill_wal)
     figures["checkpoint_bytes"] = measure_checkpoint_bytes(cluster)
     for name in ("wal_written_bytes", "checkpoint_written_bytes", "checkpoints"):
         figures[name] = sum_metric(cluster, f"storage_{name}_total")
@@ -108,6 +129,12 @@ def main() -> None:
     parser.add_argument("--recover", nargs="+", choices=["restart", "rebuild"], default=[])
     parser.add_argument(
         "--hub-payment-share", type=float, help="the largest merchant's share of all payments"
+    )
+    parser.add_argument(
+        "--fill-wal",
+        type=float,
+        metavar="EVENT_RATE",
+        help="after the run, send events at this rate until the WAL has its greatest size",
     )
     options, bench_arguments = parser.parse_known_args()
     bench_options = parse_options(bench_arguments)

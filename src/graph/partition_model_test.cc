@@ -56,6 +56,7 @@ struct Coverage {
   std::size_t declined_cursor_count = 0;
   std::size_t restart_count = 0;
   std::size_t sharded_epoch_count = 0;
+  std::size_t division_count = 0;
   std::size_t compared_hash_count = 0;
   MergeCoverage merges;
 };
@@ -328,6 +329,7 @@ class ModelCheck {
     }
     applier.apply_epochs(epochs);
     applier.finish_replay();
+    coverage_.division_count += applier.get_division_count();
     replica.horizon_index = last_index;
     const Snapshot snapshot = replica.partition->get_latest_snapshot();
     const auto restored =
@@ -666,6 +668,7 @@ TEST(PartitionModelTest, ReadsEqualReferenceGraphAfterShardedReplays) {
     ASSERT_EQ(ModelCheck(seed, coverage, options).run_check(), "") << "seed " << seed;
   }
   EXPECT_GT(coverage.sharded_epoch_count, 3'000U);
+  EXPECT_GT(coverage.division_count, 1'000U);
   EXPECT_GT(coverage.fragment_row_count, 100U);
   EXPECT_GT(coverage.merges.merge_count, 0U);
 }

@@ -29,6 +29,9 @@ class File {
   virtual Result<std::uint64_t> get_size() = 0;
   // Hints that the synced contents before `end_offset` will not be read soon.
   virtual void drop_cached_pages(std::uint64_t end_offset) = 0;
+  // Hints that the file will not change, and that one thread at a time will read all of it in
+  // order.
+  virtual void begin_sequential_read() {}
 };
 
 enum class OpenMode : std::uint8_t {

@@ -10,6 +10,7 @@
 #include <fstream>
 
 #include "base/hash.h"
+#include "io/direct_reader.h"
 #include "io/file_descriptor.h"
 
 namespace epochgraph {
@@ -17,6 +18,9 @@ namespace {
 
 constexpr mode_t kFilePermissions = 0640;
 constexpr mode_t kDirectoryPermissions = 0750;
+// The buffers of a DirectReader are then a small part of what its user loads.
+constexpr std::uint64_t kMinDirectReadBytes =
+    16 * DirectReader::kBlockCount * DirectReader::kBlockBytes;
 
 // A device number is unique only within one boot of one kernel. Quotas divide a device into parts
 // that report their own sizes.
@@ -59,7 +63,13 @@ class PosixFile final : public File {
     // A corrupt length field must not cause an allocation larger than the file.
     const Result<std::uint64_t> file_size = get_size();
     RETURN_IF_ERROR(file_size);
-    std::string bytes(std::min(size, *file_size - std::min(offset, *file_size)), '\0');
+    size = std::min(size, *file_size - std::min(offset, *file_size));
+    if (direct_reader_) {
+      if (std::optional<std::string> bytes = direct_reader_->read_at(offset, size))
+        return *std::move(bytes);
+      direct_reader_.reset();
+    }
+    std::string bytes(size, '\0');
     std::size_t read_size = 0;
     while (read_size < bytes.size()) {
       const ssize_t result =
@@ -113,9 +123,15 @@ class PosixFile final : public File {
     posix_fadvise(descriptor_.get_number(), 0, static_cast<off_t>(end_offset), POSIX_FADV_DONTNEED);
   }
 
+  void begin_sequential_read() override {
+    if (const Result<std::uint64_t> size = get_size(); size && *size >= kMinDirectReadBytes)
+      direct_reader_.emplace(path_);
+  }
+
  private:
   const FileDescriptor descriptor_;
   const std::string path_;
+  std::optional<DirectReader> direct_reader_;
 };
 
 }  // namespace

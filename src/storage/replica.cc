@@ -117,7 +117,6 @@ void Replica::record_wal_sync(WalPosition synced_position) {
 
 void Replica::record_checkpoint(const RetainedEpoch& epoch) {
   checkpoint_ = epoch;
-  replay_estimate_.halve_counts();
   checkpoint_graph_bytes_ = get_graph_bytes();
   checkpoint_timestamp_ = find_history_entry(epoch.position.epoch).timestamp;
   restart_epoch_ = std::max(restart_epoch_, epoch.position.epoch);

@@ -14,7 +14,6 @@
 
 #include "rpc/log_messages.h"
 #include "storage/partition_lock.h"
-#include "storage/replay_estimate.h"
 
 namespace epochgraph::storage {
 
@@ -74,7 +73,6 @@ class Replica {
   // 0 without a checkpoint.
   std::uint64_t get_checkpoint_file_bytes() const { return checkpoint_file_bytes_; }
   void set_checkpoint_file_bytes(std::uint64_t byte_count) { checkpoint_file_bytes_ = byte_count; }
-  ReplayEstimate& get_replay_estimate() { return replay_estimate_; }
   // The epoch time from the checkpoint, or from the first epoch if there is none, to `horizon`.
   TimestampMs get_checkpoint_age_ms(Epoch horizon) const;
   // The newest retained epoch that is at most `epoch`, or the oldest one if there is none.
@@ -151,7 +149,6 @@ class Replica {
   // The retained epochs whose graph is larger than that of every later one. Never empty.
   std::deque<std::pair<Epoch, std::uint64_t>> graph_sizes_;
   TimestampMs checkpoint_timestamp_ = 0;
-  ReplayEstimate replay_estimate_;
   Epoch restart_epoch_;
   std::multiset<Epoch> pinned_epochs_;
   std::uint64_t collected_memory_bytes_ = 0;

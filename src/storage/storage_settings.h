@@ -18,6 +18,7 @@ struct StorageSettings {
   std::int64_t checkpoint_min_wal_bytes = std::int64_t{16} << 20;
   std::int64_t checkpoint_wal_percent = 75;
   std::int64_t checkpoint_max_wal_bytes = std::int64_t{384} << 20;
+  std::int64_t checkpoint_max_write_ratio = 4;
   std::int64_t replay_threads = 0;
   std::int64_t checkpoint_bytes_per_second = std::int64_t{32} << 20;
   std::int64_t checkpoint_disk_percent = 3;
@@ -42,10 +43,11 @@ struct StorageSettings {
                   "Size of the WAL below the horizon under which no checkpoint is written");
     visitor.visit("checkpoint_wal_percent", checkpoint_wal_percent,
                   "Size of the WAL below the horizon, relative to the graph, that starts one");
-    visitor.visit(
-        "checkpoint_max_wal_bytes", checkpoint_max_wal_bytes,
-        "WAL below the horizon, per thread that would replay it, from which checkpoints run at "
-        "full speed; it bounds the time of a restart");
+    visitor.visit("checkpoint_max_wal_bytes", checkpoint_max_wal_bytes,
+                  "WAL below the horizon, per replica, from which checkpoints run at full speed");
+    visitor.visit("checkpoint_max_write_ratio", checkpoint_max_write_ratio,
+                  "Raises that limit for large replicas, until checkpoints write at most this many "
+                  "times the WAL's bytes. A higher ratio, or 0 for none, shortens restarts");
     visitor.visit("replay_threads", replay_threads,
                   "Threads that replay the WAL of one replica, at most 64; 0 for one per 64 MiB of "
                   "its graph, within its share of the CPUs");

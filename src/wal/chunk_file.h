@@ -62,6 +62,8 @@ class ChunkFileReader {
   // `offset` is a result of get_offset for the same file.
   void seek_to_chunk(std::uint64_t offset) { offset_ = offset; }
   std::uint64_t get_byte_count() const { return byte_count_; }
+  // See File::begin_sequential_read.
+  void begin_sequential_read() { file_->begin_sequential_read(); }
   // Hints that the chunks before get_offset() will not be read again.
   void drop_read_pages() { file_->drop_cached_pages(offset_); }
 

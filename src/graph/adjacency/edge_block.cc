@@ -21,8 +21,7 @@ void filter_run(const char* first_field, std::size_t row_size, std::uint64_t mas
   std::size_t kept_count = 0;
 #pragma GCC unroll 4
   for (std::size_t index = begin; index < end; ++index, field += row_size) {
-    std::uint64_t word = 0;
-    std::memcpy(&word, field, sizeof(word));
+    const std::uint64_t word = load_word(field);
     indexes[kept_count] = static_cast<std::uint8_t>(index);
     kept_count += (word & mask) - min <= span ? 1 : 0;
   }
@@ -379,8 +378,7 @@ std::size_t EdgeBlock::count_rows_below(const Column& descriptor, std::int64_t b
   const std::uint64_t mask = descriptor.get_mask();
   const std::uint64_t base = descriptor.get_base();
   return count_leading_matches(row_count_, [=](std::size_t index) {
-    std::uint64_t word = 0;
-    std::memcpy(&word, first_field + index * row_size, sizeof(word));
+    const std::uint64_t word = load_word(first_field + index * row_size);
     return static_cast<std::int64_t>(base + (word >> shift & mask)) < bound;
   });
 }
@@ -422,8 +420,7 @@ std::optional<std::size_t> EdgeBlock::find_row(const EdgeKey& key) const {
   const std::size_t row_size = row_size_;
   const char* field = get_row_address(0) + ids.bit_offset / 8;
   for (std::size_t index = 0; index < row_count; ++index, field += row_size) {
-    std::uint64_t word = 0;
-    std::memcpy(&word, field, sizeof(word));
+    const std::uint64_t word = load_word(field);
     if ((word & mask) != expected_bits) [[likely]]
       continue;
     if (get_neighbor_low(index) == static_cast<std::uint64_t>(key.neighbor_low) &&
@@ -457,8 +454,7 @@ void EdgeBlock::filter_rows(const CellFilter& filter, RowSelection& selection) c
                       (max_code - min_code) << shift, selection);
   }
   const auto is_in_range = [=](std::size_t index) {
-    std::uint64_t word = 0;
-    std::memcpy(&word, first_field + index * row_size, sizeof(word));
+    const std::uint64_t word = load_word(first_field + index * row_size);
     return (word >> shift & mask) + base_offset <= span;
   };
   if (!has_nulls) return selection.keep_rows(is_in_range);

@@ -20,6 +20,7 @@
 #include "graph/adjacency/edge_row.h"
 #include "graph/memory/arena.h"
 #include "graph/memory/undo_log.h"
+#include "graph/memory/word_load.h"
 
 namespace epochgraph::graph_internal {
 
@@ -247,8 +248,7 @@ class EdgeBlock {
     std::uint64_t get_mask() const { return kFieldMasks[width]; }
     // The field, followed by other bits.
     std::uint64_t read_word(const char* row) const {
-      std::uint64_t word = 0;
-      std::memcpy(&word, row + bit_offset / 8, sizeof(word));
+      const std::uint64_t word = load_word(row + bit_offset / 8);
       return word >> (bit_offset % 8);
     }
     std::int64_t read_value(const char* row) const {

@@ -8,6 +8,7 @@
 #include <span>
 
 #include "graph/adjacency/pair_set.h"
+#include "graph/memory/word_load.h"
 
 namespace epochgraph::graph_internal {
 
@@ -74,8 +75,7 @@ class PackedPairs {
     return reinterpret_cast<char*>(this + 1) + index * entry_size_;
   }
   std::uint64_t read_word(std::size_t index) const {
-    std::uint64_t word = 0;
-    std::memcpy(&word, get_address(index), sizeof(word));
+    const std::uint64_t word = load_word(get_address(index));
     return word & get_word_mask();
   }
 

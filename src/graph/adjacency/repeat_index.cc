@@ -21,6 +21,10 @@ RepeatIndex::RepeatIndex(EdgeTree tree, UndoPosition start) : start_(start) {
     prefetch_bytes(found.block, found.block->get_size());
     for (std::size_t index = found.block->get_row_count(); index-- > 0;) {
       const EdgeKey key = found.block->get_key(index);
+      neighbors.prefetch({key.neighbor_low, key.neighbor_high});
+    }
+    for (std::size_t index = found.block->get_row_count(); index-- > 0;) {
+      const EdgeKey key = found.block->get_key(index);
       if (key.has_time() && !neighbors.emplace(key.neighbor_low, key.neighbor_high).second)
         times_.add_value(key.time);
     }

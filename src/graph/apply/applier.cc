@@ -234,8 +234,8 @@ void Applier::decode_next_record(DecodedRecord& decoded, PrefetchBatch& batch) {
         .select_edge(get_opposite_list(node, half.list),
                      add_record_time(EdgeKey::make_key(edge_id, node), record, layout), is_removal);
   };
-  if (is_applied_here(from)) add_half(from, EdgeDirection::kOutgoing, to);
-  if (is_applied_here(to)) add_half(to, EdgeDirection::kIncoming, from);
+  if (is_half_applied_here(from, to)) add_half(from, EdgeDirection::kOutgoing, to);
+  if (is_half_applied_here(to, from)) add_half(to, EdgeDirection::kIncoming, from);
   hash_strings(decoded, batch);
   if (has_splits && store_.is_placed_here(catalog, from, to)) {
     store_.hubs.count_update(from);

@@ -28,8 +28,8 @@ namespace epochgraph::graph_internal {
 
 class Applier {
  public:
-  // With one of several shards, `store` has only the nodes of `shard`, and no fragments. The
-  // records then have no upsert_node of another shard.
+  // With one of several shards, `store` has the nodes and half-edges of `shard`, and no fragments.
+  // The records then have no upsert_node of another shard, and no delete of a divided node.
   explicit Applier(Store& store, NodeShard shard = {})
       : store_(store), shard_(shard), edge_writer_(store), node_writer_(store) {}
 
@@ -83,6 +83,9 @@ class Applier {
 
   bool is_applied_here(const NodeKey& key) const {
     return store_.is_owner(key) && shard_.contains_node(key);
+  }
+  bool is_half_applied_here(const NodeKey& node, const NodeKey& neighbor) const {
+    return store_.is_owner(node) && shard_.contains_half(node, neighbor);
   }
   // Derives the members that describe the schema from store_.catalog.
   void read_schema();

@@ -104,7 +104,7 @@ class BulkBuilder {
                 "the replicated store does not retain epoch {}", input.epoch);
     const BucketSource source(input);
     load_nodes(source, {.may_extend_indexes = input.may_extend_indexes}, store);
-    finish_loaded_store(store);
+    finish_loaded_store(store, input.may_extend_indexes);
     const std::uint64_t state_hash =
         compute_graph_hash(partition->get_latest_snapshot(), source.get_thread_count());
     return {std::move(partition), state_hash};

@@ -119,7 +119,7 @@ class CheckpointLoader::Implementation {
   std::unique_ptr<Partition> finish_loading() {
     if (!is_complete_ || partition_ == nullptr)
       throw_error(ErrorCode::kDataLoss, "checkpoint is incomplete");
-    finish_loaded_store(*store_);
+    finish_loaded_store(*store_, options_.may_extend_indexes);
     if (graph_hash_.version == GraphHasher::kVersion) verify_graph_hash();
     return std::move(partition_);
   }

@@ -9,16 +9,8 @@ void insert_node(NodeRole role, NodeRecord& record, std::uint32_t version, Store
   for (ByteReader reader(record.get_properties()); !reader.is_at_end();) {
     const auto [property, value] = read_property(reader);
     if (!definitions[property.value].is_indexed) continue;
-    if (role == NodeRole::kOwned) {
-      PropertyIndex& index = store.indexes.at({label, property});
-      // No memory check precedes the insertion of the staged values, up to 3 MB for each index.
-      constexpr std::size_t kMaxStagedIndexCount = 2;
-      if (store.indexes.size() <= kMaxStagedIndexCount) {
-        index.stage_value(value, record.key);
-      } else {
-        index.add_value(value, record.key);
-      }
-    }
+    if (role == NodeRole::kOwned)
+      store.indexes.at({label, property}).stage_value(value, record.key);
     if (version == 1 && store.catalog->is_replicated(label, property))
       store.replicated.get_store()->load_value(record.key, {property, value});
   }
@@ -60,8 +52,11 @@ void NodeLoader::insert_nodes(Store& target, const CheckpointLoader::Options& op
         !options.may_extend_indexes(std::exchange(index_bytes, 0))) {
       target.discard_indexes();
     }
-    if (index + kPrefetchDistance < complete_nodes_.size())
-      prefetch_bytes(complete_nodes_[index + kPrefetchDistance].record, 3 * sizeof(NodeRecord));
+    if (index + 2 * kPrefetchDistance < complete_nodes_.size()) {
+      prefetch_bytes(complete_nodes_[index + 2 * kPrefetchDistance].record, 3 * sizeof(NodeRecord));
+      const NodeKey& key = complete_nodes_[index + kPrefetchDistance].record->key;
+      target.get_table(NodeRole::kOwned, key.label).prefetch_insertion(key);
+    }
     const auto [role, record] = complete_nodes_[index];
     // The position identifies the incarnation, so it must be unique in `target`.
     if (&target != &store_) record->created_position = target.log.advance_clock();

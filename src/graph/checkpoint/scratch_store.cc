@@ -24,8 +24,11 @@ void merge_scratch_store(const std::shared_ptr<Store>& scratch, Store& target) {
   target.arena.absorb_arena({scratch, &scratch->arena});
 }
 
-void finish_loaded_store(Store& target) {
-  for (auto& [property, index] : target.indexes) index.add_staged_values();
+void finish_loaded_store(Store& target,
+                         const std::function<bool(std::uint64_t)>& may_extend_indexes) {
+  for (auto& [property, index] : target.indexes) {
+    if (!index.add_staged_values(may_extend_indexes)) target.discard_indexes();
+  }
   target.epochs.back().end = target.log.get_end();
 }
 

@@ -53,6 +53,12 @@ MemoryRange NodeTable::get_record_range(const NodeKey& key) const {
   return {};
 }
 
+void NodeTable::prefetch_insertion(const NodeKey& key) const {
+  if (directory_.empty()) return;
+  prefetch_range(get_slot_range(key));
+  __builtin_prefetch(&get_segment(compute_hash(key)).size);
+}
+
 NodeTable::Segment* NodeTable::create_segment(std::uint32_t depth) {
   return new (arena_->allocate_bytes(sizeof(Segment))) Segment{.depth = depth};
 }

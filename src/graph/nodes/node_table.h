@@ -49,6 +49,7 @@ class NodeTable {
     return {&get_segment(hash).slots[hash % kSlotCount], 4 * sizeof(std::uint64_t)};
   }
   MemoryRange get_record_range(const NodeKey& key) const;
+  void prefetch_insertion(const NodeKey& key) const;
 
   // The newest incarnation of the node of `newest` that was created before `end`, or null.
   NodeRecord* find_created_before(NodeRecord& newest, UndoPosition end) const {

@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <limits>
 
+#include "base/parallel_for.h"
 #include "graph/memory/cell.h"
 #include "graph/nodes/replicated_column.h"
 
@@ -24,6 +25,17 @@ std::uint32_t hash_text(std::string_view text) {
 IndexKey make_last_key(std::int64_t order) {
   constexpr std::uint32_t kMaxWord = std::numeric_limits<std::uint32_t>::max();
   return {order, kMaxWord, kMaxWord, std::numeric_limits<std::uint64_t>::max()};
+}
+
+void sort_in_parallel(std::deque<IndexKey>::iterator begin, std::deque<IndexKey>::iterator end,
+                      std::size_t thread_count) {
+  constexpr std::ptrdiff_t kMinDividedKeyCount = 1 << 20;
+  if (thread_count < 2 || end - begin < kMinDividedKeyCount) return std::sort(begin, end);
+  const auto middle = begin + (end - begin) / 2;
+  std::nth_element(begin, middle, end);
+  run_parallel_for(2, 2, [&](std::size_t, std::size_t half) {
+    sort_in_parallel(half == 0 ? begin : middle, half == 0 ? middle : end, thread_count / 2);
+  });
 }
 
 }  // namespace
@@ -73,19 +85,27 @@ void PropertyIndex::count_current_entry(Entries::const_iterator entry, const Sca
 }
 
 void PropertyIndex::stage_value(const Scalar& value, const NodeKey& node) {
-  // Bounds the memory that add_staged_values allocates, which no memory check precedes.
-  constexpr std::size_t kMaxStagedKeyCount = 1 << 16;
   if (is_suspended_) return;
   if (value.type == ScalarType::kString) return add_value(value, node);
-  if (staged_keys_.size() == kMaxStagedKeyCount) add_staged_values();
-  staged_keys_.push_back(IndexKey::make_key(value, node));
+  if (!staged_keys_) staged_keys_ = std::make_unique<std::deque<IndexKey>>();
+  staged_keys_->push_back(IndexKey::make_key(value, node));
   value_bytes_ += ReplicatedColumn::estimate_value_bytes(id_type_, value);
 }
 
-void PropertyIndex::add_staged_values() {
-  std::ranges::sort(staged_keys_);
-  for (const IndexKey& key : std::exchange(staged_keys_, {}))
-    entries_.try_emplace(entries_.end(), key);
+bool PropertyIndex::add_staged_values(const std::function<bool(std::uint64_t)>& may_extend) {
+  constexpr std::size_t kKeysPerCheck = 1 << 15;
+  constexpr std::size_t kMaxSortThreadCount = 8;
+  if (!staged_keys_) return true;
+  sort_in_parallel(staged_keys_->begin(), staged_keys_->end(), kMaxSortThreadCount);
+  for (; !staged_keys_->empty(); staged_keys_->pop_front()) {
+    if (may_extend && staged_keys_->size() % kKeysPerCheck == 0 &&
+        !may_extend(kKeysPerCheck * sizeof(Entries::value_type))) {
+      return false;
+    }
+    entries_.try_emplace(entries_.end(), staged_keys_->front());
+  }
+  staged_keys_.reset();
+  return true;
 }
 
 void PropertyIndex::retire_value(const Scalar& value, const NodeKey& node, UndoPosition position,
@@ -176,7 +196,7 @@ bool PropertyIndex::has_current_entry(const Scalar& value, const NodeKey& node) 
 
 std::size_t PropertyIndex::estimate_bytes() const {
   // The nodes of a B-tree are about three quarters full.
-  return (entries_.size() * 4 / 3 + retired_.size() + staged_keys_.size()) *
+  return (entries_.size() * 4 / 3 + retired_.size() + (staged_keys_ ? staged_keys_->size() : 0)) *
              sizeof(Entries::value_type) +
          (texts_ ? texts_->estimate_bytes() : 0);
 }
@@ -186,7 +206,7 @@ void PropertyIndex::discard_entries() {
   entries_.clear();
   texts_.reset();
   retired_.clear();
-  staged_keys_ = std::vector<IndexKey>();
+  staged_keys_.reset();
   value_bytes_ = 0;
   ready_position = kNever;
   is_suspended_ = true;

@@ -7,6 +7,7 @@
 #include <atomic>
 #include <cstdint>
 #include <deque>
+#include <functional>
 #include <memory>
 #include <utility>
 #include <vector>
@@ -50,9 +51,10 @@ class PropertyIndex {
   // `position` is that of the update, or kBeforeAll for a value that the node already had.
   void add_value(const Scalar& value, const NodeKey& node, UndoPosition position = kBeforeAll);
   // Together these equal add_value for the values of new nodes. Sorting them first avoids the cache
-  // misses of random inserts.
+  // misses of random inserts. The second calls `may_extend`, unless it is empty, with the size of
+  // the next entries, and returns false as soon as that does; the index must then be discarded.
   void stage_value(const Scalar& value, const NodeKey& node);
-  void add_staged_values();
+  bool add_staged_values(const std::function<bool(std::uint64_t)>& may_extend = nullptr);
   // Erases the entry at once if it was added after `applied_end`, the end of the applied epoch.
   void retire_value(const Scalar& value, const NodeKey& node, UndoPosition position,
                     UndoPosition applied_end);
@@ -114,7 +116,8 @@ class PropertyIndex {
 
   Entries entries_;
   std::unique_ptr<TextDirectory> texts_;  // Null until two strings share their first 8 bytes.
-  std::vector<IndexKey> staged_keys_;
+  // Frees its memory as the entries grow. An empty one would allocate.
+  std::unique_ptr<std::deque<IndexKey>> staged_keys_;
   std::deque<std::pair<IndexKey, UndoPosition>> retired_;
   const ScalarType id_type_;
   std::uint64_t value_bytes_ = 0;  // Of the entries that are not retired.

@@ -5,7 +5,6 @@
 #include <algorithm>
 #include <optional>
 
-#include "graph/apply/node_shard.h"
 #include "model/edge_copy.h"
 #include "model/keyed_delete.h"
 
@@ -14,22 +13,31 @@ namespace {
 
 class RecordRouter {
  public:
-  RecordRouter(const Store& store, RoutedRecords& output) : store_(store), output_(output) {
+  RecordRouter(const Store& store, const DividedNodes& divided_nodes, RoutedRecords& output)
+      : store_(store), divided_nodes_(divided_nodes), output_(output) {
     for (const RowLayout& layout : store.layouts)
       known_texts_.emplace_back(layout.text_columns.empty() ? 0 : layout.get_column_count());
   }
 
   void route_record(std::string_view bytes, Epoch epoch) {
-    if (is_keyed_delete(bytes)) return broadcast_record(bytes);
+    if (is_keyed_delete(bytes)) {
+      const std::optional<NodeKey> key = decode_keyed_delete(bytes);
+      GRAPH_CHECK(key.has_value(), "malformed node delete in epoch {}", epoch);
+      return broadcast_delete(bytes, *key);
+    }
     const std::optional<EdgeCopyHeader> copy =
         is_edge_copy(bytes) ? decode_edge_copy(bytes, record_) : std::nullopt;
     GRAPH_CHECK(copy || decode_record(bytes, record_), "malformed record in epoch {}", epoch);
     if (record_.operation == Operation::kNoop) return;
-    if (record_.operation == Operation::kDeleteNode) return broadcast_record(bytes);
-    const auto from_shard = find_shard(copy ? copy->from : make_key(record_.node));
+    const NodeKey from = copy ? copy->from : make_key(record_.node);
+    if (record_.operation == Operation::kDeleteNode) return broadcast_delete(bytes, from);
+    const NodeKey to = copy                          ? copy->to
+                       : record_.is_edge_operation() ? make_key(record_.target)
+                                                     : from;
+    const auto from_shard = find_shard(from, to);
     if (from_shard) append_to_shard(bytes, output_.shards[*from_shard]);
     if (!record_.is_edge_operation()) return;
-    const auto to_shard = find_shard(copy ? copy->to : make_key(record_.target));
+    const auto to_shard = find_shard(to, from);
     if (to_shard && to_shard != from_shard) append_to_shard(bytes, output_.shards[*to_shard]);
     collect_texts();
   }
@@ -39,7 +47,8 @@ class RecordRouter {
     ByteWriter(shard.records).write_string(bytes);
   }
 
-  void broadcast_record(std::string_view bytes) {
+  void broadcast_delete(std::string_view bytes, const NodeKey& key) {
+    output_.deletes_divided_node |= divided_nodes_.contains(key);
     for (RoutedRecords::Shard& shard : output_.shards) append_to_shard(bytes, shard);
   }
 
@@ -47,9 +56,10 @@ class RecordRouter {
     return store_.catalog->make_key(node.label, node.id);
   }
 
-  std::optional<std::uint32_t> find_shard(const NodeKey& key) const {
-    if (!store_.is_owner(key)) return std::nullopt;
-    return NodeShard::compute_index(key, static_cast<std::uint32_t>(output_.shards.size()));
+  std::optional<std::uint32_t> find_shard(const NodeKey& node, const NodeKey& neighbor) const {
+    if (!store_.is_owner(node)) return std::nullopt;
+    return NodeShard::compute_index(NodeShard::select_half_node(node, neighbor, divided_nodes_),
+                                    static_cast<std::uint32_t>(output_.shards.size()));
   }
 
   void collect_texts() {
@@ -67,6 +77,7 @@ class RecordRouter {
   }
 
   const Store& store_;
+  const DividedNodes& divided_nodes_;
   RoutedRecords& output_;
   Record record_;
   // Indexed by EdgeTypeId and column.
@@ -76,9 +87,9 @@ class RecordRouter {
 }  // namespace
 
 RoutedRecords route_records(const Store& store, std::span<const ReplayedEpoch> epochs,
-                            std::uint32_t shard_count) {
+                            std::uint32_t shard_count, const DividedNodes& divided_nodes) {
   RoutedRecords output{epochs, std::vector<RoutedRecords::Shard>(shard_count)};
-  RecordRouter router(store, output);
+  RecordRouter router(store, divided_nodes, output);
   for (const ReplayedEpoch& epoch : epochs) {
     for (ByteReader reader(epoch.records); !reader.is_at_end();)
       router.route_record(reader.read_string(), epoch.epoch);

@@ -7,6 +7,7 @@
 #include <tuple>
 #include <vector>
 
+#include "graph/apply/node_shard.h"
 #include "graph/replay/sharded_applier.h"
 #include "graph/store.h"
 
@@ -24,11 +25,12 @@ struct RoutedRecords {
   std::vector<Shard> shards;
   // The strings that may need a dictionary code. They refer to the records of `epochs`.
   std::vector<Text> texts;
+  bool deletes_divided_node = false;
 };
 
 // `store` has the catalog of all `epochs`.
 RoutedRecords route_records(const Store& store, std::span<const ReplayedEpoch> epochs,
-                            std::uint32_t shard_count);
+                            std::uint32_t shard_count, const DividedNodes& divided_nodes);
 // Gives codes to the texts of `parts`, as far as the dictionaries of `store` have any.
 void assign_codes(std::span<const RoutedRecords> parts, Store& store);
 

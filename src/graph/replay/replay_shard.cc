@@ -33,7 +33,7 @@ std::shared_ptr<Store> create_shard_store(const Store& lender) {
 
 ReplayShard::ReplayShard(Store& lender, NodeShard shard)
     : lender_(lender),
-      index_(shard.index),
+      shard_(shard),
       min_swept_growth_bytes_(kMinSweptGrowthBytes +
                               lender.arena.get_used_bytes() / shard.count / kSweptGrowthDivisor),
       store_(create_shard_store(lender)),
@@ -92,7 +92,7 @@ void ReplayShard::apply_records(std::span<const RoutedRecords> parts) {
   const ReplayedEpoch* first_epoch = &parts.front().epochs.front();
   const ReplayedEpoch* last_epoch = &parts.back().epochs.back();
   for (const RoutedRecords& part : parts) {
-    const RoutedRecords::Shard& routed = part.shards[index_];
+    const RoutedRecords::Shard& routed = part.shards[shard_.index];
     for (std::size_t index = 0, offset = 0; index < part.epochs.size(); ++index) {
       const ReplayedEpoch& epoch = part.epochs[index];
       const auto records =
@@ -112,7 +112,8 @@ void ReplayShard::apply_records(std::span<const RoutedRecords> parts) {
     }
   }
   release_versions();
-  applier_.take_hub_candidates();
+  is_swept_ = false;
+  hub_candidates_ = applier_.take_hub_candidates();
   const std::int64_t growth_bytes =
       growth_bytes_ + static_cast<std::int64_t>(store_->arena.get_used_bytes()) +
       kTombstoneBytes * static_cast<std::int64_t>(store_->tombstones.get_size());
@@ -137,21 +138,76 @@ void ReplayShard::sweep_nodes() {
   }
   release_versions();
   growth_bytes_ = -static_cast<std::int64_t>(store_->arena.get_used_bytes());
+  GRAPH_CHECK(store_->tombstones.get_size() == 0 && store_->tombstones.ranges.is_empty() &&
+                  store_->retired_texts.empty(),
+              "shard {} has {} tombstones and {} retired strings after its sweep", shard_.index,
+              store_->tombstones.get_size(), store_->retired_texts.size());
+  is_swept_ = true;
+}
+
+std::vector<DetachedList> ReplayShard::detach_lists(std::span<const NodeKey> nodes) {
+  for (const NodeKey& key : nodes) {
+    NodeRecord* record = store_->find_live_node(NodeRole::kOwned, key);
+    if (record == nullptr) continue;
+    for (AdjacencyList& list : record->get_lists()) {
+      if (ListIndex::find_index(list.tree) != nullptr)
+        std::exchange(list.tree.get_branch()->list_index, nullptr)->mark_obsolete();
+    }
+  }
+  // Tombstones and undo positions have no meaning in another shard.
+  borrow_codes();
+  sweep_nodes();
+  std::vector<DetachedList> lists;
+  for (const NodeKey& key : nodes) {
+    NodeRecord* record = store_->find_live_node(NodeRole::kOwned, key);
+    if (record == nullptr) continue;
+    for (AdjacencyList& list : record->get_lists())
+      lists.push_back(detach_list(*store_, key, list));
+    if (shard_.contains_node(key)) continue;
+    store_->get_table(NodeRole::kOwned, key.label).erase_incarnation(*record);
+    NodeRecord::free_record(record, store_->arena);
+  }
+  return lists;
+}
+
+void ReplayShard::divide_lists(std::span<const NodeKey> nodes,
+                               std::span<const DetachedList> lists) {
+  for (const NodeKey& key : nodes) {
+    if (!shard_.contains_node(key)) store_->create_node(NodeRole::kOwned, key, {});
+  }
+  for (const DetachedList& list : lists) copy_shard_rows(list, shard_, *store_);
+  release_versions();
+}
+
+void ReplayShard::join_lists(std::span<const DetachedList> lists) {
+  while (!lists.empty()) {
+    std::vector<const DetachedList*> parts;
+    const DetachedList& first = lists.front();
+    for (; !lists.empty() && lists.front().node == first.node && lists.front().key == first.key;
+         lists = lists.subspan(1)) {
+      parts.push_back(&lists.front());
+    }
+    if (shard_.contains_node(first.node)) merge_lists(parts, *store_);
+  }
+  release_versions();
+}
+
+void ReplayShard::free_lists(std::span<const DetachedList> lists) {
+  for (const DetachedList& list : lists) {
+    if (!shard_.contains_node(list.node)) continue;
+    for (EdgeBlock* block : list.blocks) EdgeBlock::free_block(block, store_->arena);
+  }
 }
 
 void ReplayShard::detach_nodes() {
   borrow_codes();
-  sweep_nodes();
-  GRAPH_CHECK(store_->tombstones.get_size() == 0 && store_->tombstones.ranges.is_empty() &&
-                  store_->retired_texts.empty(),
-              "shard {} has {} tombstones and {} retired strings after its sweep", index_,
-              store_->tombstones.get_size(), store_->retired_texts.size());
+  if (!is_swept_) sweep_nodes();
   WorkBudget budget = kUnlimitedWork;
   for (NodeWalker walker(*store_, kNodeRoles); const auto* item = walker.peek_item(budget);
        walker.pop_item()) {
     NodeRecord* record = store_->find_live_node(item->role, item->key);
     GRAPH_CHECK(record != nullptr && item->role == NodeRole::kOwned,
-                "shard {} has a deleted node or a fragment after its sweep", index_);
+                "shard {} has a deleted node or a fragment after its sweep", shard_.index);
     loader_.add_node(item->role, record);
   }
   for (std::vector<NodeTable>& tables : store_->tables)

@@ -11,6 +11,7 @@
 #include "graph/apply/applier.h"
 #include "graph/checkpoint/node_loader.h"
 #include "graph/maintenance/sweeper.h"
+#include "graph/replay/detached_list.h"
 #include "graph/replay/record_router.h"
 
 namespace epochgraph::graph_internal {
@@ -22,7 +23,7 @@ class ReplayShard {
   // Ownership: `lender` outlives the shard.
   ReplayShard(Store& lender, NodeShard shard);
 
-  std::uint32_t get_index() const { return index_; }
+  std::uint32_t get_index() const { return shard_.index; }
   UndoPosition get_log_end() const { return store_->log.get_end(); }
   std::uint64_t get_row_count() const { return store_->row_count; }
 
@@ -36,6 +37,17 @@ class ReplayShard {
   void adopt_list_index(std::list<ListIndex>::iterator index);
   // The lender has the catalog of the epochs, and also their suppressions.
   void apply_records(std::span<const RoutedRecords> parts);
+  // Those of the last apply_records.
+  const std::vector<HubCandidate>& get_hub_candidates() const { return hub_candidates_; }
+
+  // Sweeps, and empties the lists of the live `nodes`. Only a node's own shard keeps its record.
+  std::vector<DetachedList> detach_lists(std::span<const NodeKey> nodes);
+  // Each follows detach_lists in all shards. `lists` are the results, ordered by node and key.
+  void divide_lists(std::span<const NodeKey> nodes, std::span<const DetachedList> lists);
+  void join_lists(std::span<const DetachedList> lists);
+  // Follows divide_lists in all shards.
+  void free_lists(std::span<const DetachedList> lists);
+
   // Purges everything that has been deleted, and empties the tables.
   void detach_nodes();
   // Called last, once `target` has absorbed the lender's arena.
@@ -49,13 +61,15 @@ class ReplayShard {
   void sweep_nodes();
 
   Store& lender_;
-  const std::uint32_t index_;
+  const NodeShard shard_;
   const std::uint64_t min_swept_growth_bytes_;
   std::shared_ptr<Store> store_;
   Applier applier_;
   Sweeper sweeper_{*store_};
   NodeLoader loader_{*store_, kCheckpointVersion};
   std::string noop_records_;
+  std::vector<HubCandidate> hub_candidates_;
+  bool is_swept_ = false;
   std::int64_t growth_bytes_ = 0;  // Since the last sweep, without those of the current borrowing.
 };
 

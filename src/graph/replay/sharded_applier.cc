@@ -15,6 +15,10 @@ using namespace graph_internal;
 namespace {
 
 constexpr std::size_t kPartsPerThread = 4;
+// In the time of one update, a node's rows are divided and joined again, or a shard's are swept.
+constexpr std::uint64_t kDividedRowsPerUpdate = 8;
+constexpr std::uint64_t kSweptRowsPerUpdate = 64;
+constexpr std::uint64_t kIndexBytesPerDividedRow = 64;
 
 std::uint64_t count_record_bytes(std::span<const ReplayedEpoch> epochs) {
   std::uint64_t byte_count = 0;
@@ -65,7 +69,8 @@ ShardedApplier::ShardedApplier(Partition& partition, Options options)
   GRAPH_CHECK(store.last_sweep_request == kBeforeAll && store.epochs.size() == 1,
               "partition {} has changed since it was loaded", store.id);
   for (std::uint32_t index = 0; index < options_.shard_count; ++index)
-    shards_.push_back(std::make_unique<ReplayShard>(store, NodeShard{index, options_.shard_count}));
+    shards_.push_back(std::make_unique<ReplayShard>(
+        store, NodeShard{index, options_.shard_count, &divided_nodes_}));
   partition_.discard_indexes();
   move_nodes_to_shards();
 }
@@ -73,11 +78,6 @@ ShardedApplier::ShardedApplier(Partition& partition, Options options)
 ShardedApplier::~ShardedApplier() = default;
 
 std::size_t ShardedApplier::count_threads(std::uint64_t byte_count) const {
-#ifdef __SANITIZE_THREAD__
-  // A read of a bit field loads and discards bytes of the next object, which may be another
-  // shard's. The sanitizer reports that as a race.
-  byte_count = 0;
-#endif
   return std::clamp<std::size_t>(byte_count / options_.min_bytes_per_thread, 1, shards_.size());
 }
 
@@ -149,6 +149,8 @@ void ShardedApplier::apply_shared_parts(std::span<const ReplayedEpoch> epochs) {
 
 void ShardedApplier::apply_segment(std::span<const ReplayedEpoch> epochs) {
   Store& store = partition_.components_->store;
+  // A catalog may split or delete a node.
+  if (epochs.front().catalog != nullptr) join_divided_nodes();
   apply_shared_parts(epochs.first(1));
   // Only suppressions make the shards depend on the replicated values.
   const bool has_suppressions = store.catalog->has_suppressions;
@@ -158,19 +160,101 @@ void ShardedApplier::apply_segment(std::span<const ReplayedEpoch> epochs) {
   const std::size_t thread_count = count_threads(byte_count);
   std::vector<RoutedRecords> parts =
       divide_epochs(epochs, byte_count / thread_count / kPartsPerThread);
-  run_parallel_for(parts.size() + 1, thread_count, [&](std::size_t, std::size_t index) {
-    if (index == 0) return has_suppressions ? apply_other_epochs() : void();
-    parts[index - 1] = route_records(store, parts[index - 1].epochs, options_.shard_count);
-  });
+  const auto route_part = [&](std::size_t, std::size_t index) {
+    parts[index] = route_records(store, parts[index].epochs, options_.shard_count, divided_nodes_);
+  };
+  run_parallel_for(parts.size() + 1, thread_count,
+                   [&](std::size_t thread_index, std::size_t index) {
+                     if (index == 0) return has_suppressions ? apply_other_epochs() : void();
+                     route_part(thread_index, index - 1);
+                   });
+  // Afterwards, only one shard could know whether the node exists.
+  if (std::ranges::any_of(parts, &RoutedRecords::deletes_divided_node)) {
+    join_divided_nodes();
+    run_parallel_for(parts.size(), thread_count, route_part);
+  }
   assign_codes(parts, store);
   run_shards(
       thread_count, [&](ReplayShard& shard) { shard.apply_records(parts); },
       has_suppressions ? nullptr : apply_other_epochs);
   partition_.advance_horizon(epochs.back().epoch);
   partition_.release_expired_versions();
+  divide_nodes(select_hot_nodes());
+}
+
+std::vector<NodeKey> ShardedApplier::select_hot_nodes() {
+  const Store& store = partition_.components_->store;
+  // Such a type's keys are in two orders.
+  if (store.has_dropped_times) return {};
+  std::uint64_t update_count = 0;
+  std::uint64_t row_count = 0;
+  for (const auto& shard : shards_) {
+    row_count += shard->get_row_count();
+    for (const HubCandidate& node : shard->get_hub_candidates()) update_count += node.update_count;
+  }
+  std::size_t column_count = 0;
+  for (const RowLayout& layout : store.layouts)
+    column_count = std::max(column_count, layout.get_column_count());
+  std::vector<NodeKey> nodes;
+  std::uint64_t gained_update_count = 0;
+  std::uint64_t byte_count = 0;
+  for (const auto& shard : shards_) {
+    for (const HubCandidate& node : shard->get_hub_candidates()) {
+      if (2 * node.update_count * shards_.size() < update_count ||
+          divided_nodes_.contains(node.key))
+        continue;
+      const std::uint64_t count = hot_update_counts_[node.key] += node.update_count;
+      if (count <= node.degree / kDividedRowsPerUpdate) continue;
+      nodes.push_back(node.key);
+      gained_update_count =
+          std::max(gained_update_count, count - node.degree / kDividedRowsPerUpdate);
+      byte_count += node.degree * (kIndexBytesPerDividedRow + column_count * sizeof(std::int64_t));
+    }
+  }
+  if (gained_update_count <= row_count / shards_.size() / kSweptRowsPerUpdate ||
+      (options_.may_divide_node && !options_.may_divide_node(byte_count))) {
+    return {};
+  }
+  std::ranges::sort(nodes);  // The order of the candidates differs between processes.
+  return nodes;
+}
+
+std::vector<DetachedList> ShardedApplier::detach_lists(std::span<const NodeKey> nodes) {
+  std::vector<std::vector<DetachedList>> shard_lists(shards_.size());
+  run_shards(count_threads(partition_.get_graph_used_bytes()), [&](ReplayShard& shard) {
+    shard_lists[shard.get_index()] = shard.detach_lists(nodes);
+  });
+  std::vector<DetachedList> lists;
+  for (std::vector<DetachedList>& part : shard_lists)
+    std::ranges::move(part, std::back_inserter(lists));
+  std::ranges::stable_sort(lists, {},
+                           [](const DetachedList& list) { return std::tie(list.node, list.key); });
+  return lists;
+}
+
+void ShardedApplier::divide_nodes(std::span<const NodeKey> nodes) {
+  if (nodes.empty()) return;
+  const std::vector<DetachedList> lists = detach_lists(nodes);
+  run_shards(count_threads(partition_.get_graph_used_bytes()),
+             [&](ReplayShard& shard) { shard.divide_lists(nodes, lists); });
+  run_shards(1, [&](ReplayShard& shard) { shard.free_lists(lists); });
+  for (const NodeKey& key : nodes) hot_update_counts_.erase(key);
+  divided_nodes_.insert(nodes.begin(), nodes.end());
+  division_count_ += nodes.size();
+}
+
+void ShardedApplier::join_divided_nodes() {
+  if (divided_nodes_.empty()) return;
+  std::vector<NodeKey> nodes(divided_nodes_.begin(), divided_nodes_.end());
+  std::ranges::sort(nodes);
+  divided_nodes_.clear();
+  const std::vector<DetachedList> lists = detach_lists(nodes);
+  run_shards(count_threads(partition_.get_graph_used_bytes()),
+             [&](ReplayShard& shard) { shard.join_lists(lists); });
 }
 
 void ShardedApplier::finish_replay() {
+  join_divided_nodes();
   run_shards(count_threads(partition_.get_graph_used_bytes()), &ReplayShard::detach_nodes);
   const std::shared_ptr<Partition::Components> source = std::move(partition_.components_);
   EpochState state = source->store.epochs.back();
@@ -190,7 +274,7 @@ void ShardedApplier::finish_replay() {
   }
   // The shards have compacted nothing.
   store.request_sweep();
-  finish_loaded_store(store);
+  finish_loaded_store(store, options_.may_extend_indexes);
   store.log.advance_start(store.epochs.back().end);
 }
 

@@ -13,7 +13,7 @@ namespace epochgraph::graph_test {
 namespace {
 
 constexpr std::string_view kSchema = R"({
-  "nodes": {"N": {"id": "int"}},
+  "nodes": {"N": {"id": "int", "props": {"round": "int"}}},
   "edges": {"E": {"endpoints": [["N", "N"]], "id": "int",
                   "props": {"at": "timestamp", "tag": "string"}}}})";
 constexpr PropertyId kAt(0);
@@ -53,10 +53,15 @@ class ShardedApplierTest : public testing::Test {
     replayed_ = *load_checkpoint(write_checkpoint(serial_, serial_.get_applied_epoch()));
     epochs_.clear();
   }
-  void replay_epochs() {
-    ShardedApplier applier(*replayed_, {.shard_count = 4, .min_bytes_per_thread = 1000});
+  // Returns the number of divisions.
+  std::uint64_t replay_epochs(bool may_divide = true) {
+    ShardedApplier applier(*replayed_,
+                           {.shard_count = 4,
+                            .min_bytes_per_thread = 1000,
+                            .may_divide_node = [=](std::uint64_t) { return may_divide; }});
     for (const ReplayedEpoch& epoch : std::exchange(epochs_, {})) applier.apply_epochs({&epoch, 1});
     applier.finish_replay();
+    return applier.get_division_count();
   }
   void apply_epochs_serially() {
     for (const ReplayedEpoch& epoch : std::exchange(epochs_, {}))
@@ -116,7 +121,11 @@ TEST_F(ShardedApplierTest, KeepsIndexesOfLongListAndLeaksNoMemory) {
     }
   };
   change_edges(30);
-  replay_epochs();
+  EXPECT_EQ(replay_epochs(/*may_divide=*/false), 0U);
+  expect_equal_graphs();
+  load_serial_checkpoint();
+  change_edges(30);
+  EXPECT_EQ(replay_epochs(), 1U);
   expect_equal_graphs();
   change_edges(10);
   apply_epochs_serially();
@@ -132,6 +141,26 @@ TEST_F(ShardedApplierTest, KeepsIndexesOfLongListAndLeaksNoMemory) {
   EXPECT_EQ(replayed_->get_statistics().half_edge_count, 0U);
   EXPECT_LE(replayed_->get_graph_used_bytes(), serial_.get_graph_used_bytes());
   EXPECT_EQ(replayed_->estimate_checkpoint_bytes(), replayed_->get_graph_used_bytes());
+}
+
+// The edge creates the hub again in its neighbor's shard, and the conditional upsert must see that.
+TEST_F(ShardedApplierTest, JoinsDividedNodeBeforeItsDelete) {
+  constexpr std::uint64_t kRoundCount = 8;
+  for (std::int64_t round = 0; std::cmp_less(round, kRoundCount); ++round) {
+    for (std::int64_t number = 0; number < 5000; ++number) upsert_edge(number, "old");
+    commit_epoch();
+    delete_node(kHub);
+    upsert_edge(round, "new");
+    Record update{Operation::kUpsertNode, make_node(kHub)};
+    update.properties = {{PropertyId(), Scalar::make_int(round)}};
+    update.is_conditional = true;
+    append_record(update, records_);
+    commit_epoch();
+  }
+  EXPECT_GE(replay_epochs(), kRoundCount);
+  expect_equal_graphs();
+  EXPECT_EQ(count_tagged_edges("old"), 0U);
+  EXPECT_EQ(count_tagged_edges("new"), 1U);
 }
 
 TEST_F(ShardedApplierTest, StoresMoreStringsThanDictionaryHasCodes) {

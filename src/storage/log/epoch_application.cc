@@ -56,7 +56,6 @@ void EpochApplication::run_step(Step step, WorkBudget budget,
 }
 
 void EpochApplication::record_result() const {
-  replica_->get_replay_estimate().record_epoch(records_.size(), replicated_records_.size());
   replica_->record_applied_epoch(epoch_, timestamp_, graph_bytes_,
                                  !records_.empty() || new_catalog_ != nullptr);
 }

@@ -46,7 +46,6 @@ void HubService::send_statistics() {
     const PartitionLock partition = replica->lock_partition();
     const std::vector<HubCandidate> nodes = partition->take_hub_candidates();
     const std::vector<FragmentLoad> loads = partition->take_fragment_loads(kMaxLoadCount);
-    replica->get_replay_estimate().record_updates(nodes);
     // A replica that is catching up applies faster than events arrive.
     if (!replica->is_serving()) continue;
     catalog = partition->get_latest_snapshot().get_catalog();

@@ -109,6 +109,7 @@ Status CheckpointFileReader::read_header() {
   auto file = ChunkFileReader::open_file(file_system_, path_, kCheckpointFormat);
   RETURN_IF_ERROR(file);
   file_ = *std::move(file);
+  file_->begin_sequential_read();
   const Result<std::optional<std::string>> chunk = file_->read_chunk();
   RETURN_IF_ERROR(chunk);
   const auto header = decode_from_string<format::StoredCheckpointHeader>(chunk->value_or(""));

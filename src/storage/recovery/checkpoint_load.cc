@@ -14,7 +14,8 @@
 namespace epochgraph::storage {
 namespace {
 
-constexpr std::size_t kMaxThreadCount = 16;  // More would wait for the file reader.
+constexpr std::size_t kMaxThreadCount = 32;  // More would wait for the file reader.
+constexpr std::uint64_t kSpareBytesPerRegionByte = 16;
 constexpr std::size_t kMaxQueuedStepCount = 2;
 constexpr std::size_t kMaxRegionTaskCount = 3;
 constexpr std::size_t kMaxRegionsPerTask = 16;
@@ -43,9 +44,9 @@ class CheckpointLoad : public std::enable_shared_from_this<CheckpointLoad> {
     if (!is_loading_ && !steps_.empty()) load_step();
     if (!is_reading_ && !has_read_last_step_ && steps_.size() < kMaxQueuedStepCount) read_step();
     const std::size_t target_count = std::min<std::size_t>(
-        kMaxSpareRegionCount,
-        std::min(unread_bytes_, context_.memory_guard.get_spare_bytes() / kMaxThreadCount) /
-            MemoryRegion::kBytes);
+        kMaxSpareRegionCount, std::min(unread_bytes_, context_.memory_guard.get_spare_bytes() /
+                                                          kSpareBytesPerRegionByte) /
+                                  MemoryRegion::kBytes);
     const std::size_t task_size = std::min(kMaxRegionsPerTask, (target_count + 3) / 4);
     while (task_size > 0 && region_task_count_ < kMaxRegionTaskCount &&
            regions_.size() + loader_region_count_ + (region_task_count_ + 1) * task_size <=
@@ -73,7 +74,7 @@ class CheckpointLoad : public std::enable_shared_from_this<CheckpointLoad> {
   void create_regions(std::size_t count) {
     ++region_task_count_;
     run_for_result(
-        loop_, WorkerQueue::kCompute,
+        loop_, WorkerQueue::kLargeInput,
         [count] { return MemoryRegion::create_resident_regions(count); },
         [self = shared_from_this()](std::vector<MemoryRegion> regions) {
           --self->region_task_count_;
@@ -96,7 +97,7 @@ class CheckpointLoad : public std::enable_shared_from_this<CheckpointLoad> {
   // Removes the loaded batches from `step`.
   void load_batches(const std::shared_ptr<CheckpointFileReader::Step>& step) {
     run_for_result(
-        loop_, WorkerQueue::kCompute,
+        loop_, WorkerQueue::kLargeInput,
         [self = shared_from_this(), step]() -> Result<std::unique_ptr<Partition>> {
           for (std::vector<std::string>& batches = step->batches; !batches.empty();
                batches.erase(batches.begin())) {

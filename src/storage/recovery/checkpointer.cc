@@ -4,9 +4,6 @@
 
 #include <algorithm>
 
-#include "io/thread_scheduling.h"
-#include "storage/recovery/parallel_replay.h"
-
 namespace epochgraph::storage {
 namespace {
 
@@ -30,13 +27,22 @@ constexpr std::uint64_t kMinFreedDivisor = 16;
 
 std::uint64_t draw_threshold_percent(EventLoop& loop) { return 100 + loop.generate_random() % 50; }
 
+// Of the next checkpoint, from the last one. The graph alone may be several times as large.
+std::uint64_t estimate_file_bytes(const Replica& replica) {
+  const auto file_bytes = static_cast<double>(replica.get_checkpoint_file_bytes());
+  const auto old_graph_bytes = static_cast<double>(replica.get_checkpoint_graph_bytes());
+  const double growth_bytes = static_cast<double>(replica.get_graph_bytes()) - old_graph_bytes;
+  // The file also has the replicated values, which do not grow with the graph.
+  return static_cast<std::uint64_t>(
+      file_bytes + growth_bytes * std::min(file_bytes / (old_graph_bytes + 1), 1.0));
+}
+
 }  // namespace
 
 Checkpointer::Checkpointer(StorageContext& context, const ReplicaSet& replica_set, WalAppender& wal)
     : context_(context),
       replica_set_(replica_set),
       wal_(wal),
-      cpu_count_(count_available_cpus()),
       rate_limiter_(context.settings.checkpoint_bytes_per_second),
       threshold_percent_(draw_threshold_percent(context.loop)),
       earliest_start_time_(context.loop.get_time()),
@@ -77,30 +83,31 @@ std::uint64_t Checkpointer::get_wal_threshold_bytes() const {
          100;
 }
 
-void Checkpointer::update_replay_credit(const WalSizes& sizes) {
-  const auto& replicas = replica_set_.get_replicas();
-  double speedup = replicas.empty() ? 1 : ShardedApplier::kMaxShardCount;
-  for (const auto& [partition, replica] : replicas) {
-    const std::uint32_t thread_count = count_replay_threads(
-        context_.settings, replica->get_checkpoint_graph_bytes(), cpu_count_ / replicas.size());
+std::uint64_t Checkpointer::compute_min_interval_bytes() const {
+  const std::int64_t max_ratio = context_.settings.checkpoint_max_write_ratio;
+  if (max_ratio == 0) return 0;
+  std::uint64_t round_bytes = 0;
+  for (const auto& [partition, replica] : replica_set_.get_replicas()) {
     // Before that version, the server may return to a release that replays on one thread.
-    const bool is_parallel =
-        thread_count > 1 &&
-        replica->lock_partition()->get_latest_snapshot().get_catalog()->cluster_version >=
-            kFourthClusterVersion;
-    speedup = std::min(
-        speedup, is_parallel ? replica->get_replay_estimate().compute_speedup(thread_count) : 1);
+    if (replica->lock_partition()->get_latest_snapshot().get_catalog()->cluster_version <
+        kFourthClusterVersion) {
+      return 0;
+    }
+    round_bytes += estimate_file_bytes(*replica);
   }
-  const std::uint64_t proportional_bytes = speedup > 1 ? compute_proportional_wal_bytes() : 0;
-  const auto limit_bytes = static_cast<double>(
-      proportional_bytes - std::min(proportional_bytes, get_max_wal_bytes() / 2));
-  // The random factor is from 0.9 to 1, so that servers do not write at the same time.
-  const auto credit_bytes = static_cast<std::uint64_t>(
-      std::min(static_cast<double>(get_max_wal_bytes()) * (speedup - 1), limit_bytes) *
-      static_cast<double>(350 + threshold_percent_) / 500);
-  // The part that is used remains, so that a lower estimate makes no round overdue.
-  replay_credit_bytes_ =
-      std::max(credit_bytes, std::min(replay_credit_bytes_, sizes.releasable_bytes));
+  const auto wal_percent = static_cast<std::uint64_t>(context_.settings.checkpoint_wal_percent);
+  return std::min(round_bytes / static_cast<std::uint64_t>(max_ratio),
+                  round_bytes * wal_percent / 100);
+}
+
+void Checkpointer::update_wal_credit(const WalSizes& sizes) {
+  // The random factor is from 1 to 1.1, so that servers do not write at the same time.
+  const std::uint64_t interval_bytes =
+      compute_min_interval_bytes() * (400 + threshold_percent_) / 500;
+  const std::uint64_t credit_bytes =
+      interval_bytes - std::min(interval_bytes, get_wal_threshold_bytes());
+  // The part that is used remains, so that a smaller graph makes no round overdue.
+  wal_credit_bytes_ = std::max(credit_bytes, std::min(wal_credit_bytes_, sizes.releasable_bytes));
 }
 
 Checkpointer::WalSizes Checkpointer::compute_wal_sizes() const {
@@ -180,8 +187,8 @@ void Checkpointer::check_wal_size() {
   if (!context_.disk.has_room(DiskPriority::kOptional)) trim_wal();
   const WalSizes sizes = compute_wal_sizes();
   const bool needs_space = is_disk_short(sizes);
-  if (!producer_ && remaining_partitions_.empty()) update_replay_credit(sizes);
-  is_overdue_ = needs_space || sizes.releasable_bytes > get_max_wal_bytes() + replay_credit_bytes_;
+  if (!producer_ && remaining_partitions_.empty()) update_wal_credit(sizes);
+  is_overdue_ = needs_space || sizes.releasable_bytes > get_max_wal_bytes() + wal_credit_bytes_;
   rate_limiter_.set_suspended(is_behind_schedule());
   if (producer_) return;
   const bool is_waiting = context_.loop.get_time() < earliest_start_time_;
@@ -190,7 +197,7 @@ void Checkpointer::check_wal_size() {
     return;
   }
   const bool is_wal_large =
-      sizes.releasable_bytes > get_wal_threshold_bytes() + replay_credit_bytes_ &&
+      sizes.releasable_bytes > get_wal_threshold_bytes() + wal_credit_bytes_ &&
       sizes.releasable_bytes >= kMinReleasableBytesPerRetainedByte * sizes.retained_bytes;
   is_repair_round_ = !is_waiting && can_repair_damage();
   if (is_repair_round_) damaged_position_.reset();
@@ -205,7 +212,7 @@ bool Checkpointer::is_behind_schedule() const {
   const auto get_growth = [&](std::uint64_t wal_bytes) {
     return static_cast<double>(wal_bytes - std::min(wal_bytes, round_.start_wal_bytes));
   };
-  const double allowance = get_growth(get_max_wal_bytes() + replay_credit_bytes_);
+  const double allowance = get_growth(get_max_wal_bytes() + wal_credit_bytes_);
   const double slack = allowance * kScheduleSlack;
   return static_cast<double>(round_.written_bytes) * (allowance - slack) <
          static_cast<double>(round_.graph_bytes) *
@@ -217,7 +224,7 @@ void Checkpointer::start_round() {
   if (replica_set_.get_replicas().empty()) return;
   round_ = {compute_wal_sizes().releasable_bytes, compute_graph_bytes()};
   // A round holds back the horizon, so an early one must not spread over the unused credit.
-  replay_credit_bytes_ = std::min(replay_credit_bytes_, round_.start_wal_bytes);
+  wal_credit_bytes_ = std::min(wal_credit_bytes_, round_.start_wal_bytes);
   threshold_percent_ = draw_threshold_percent(context_.loop);
   for (const auto& [partition, replica] : replica_set_.get_replicas()) {
     remaining_partitions_.push_back(partition);
@@ -340,7 +347,7 @@ void Checkpointer::trim_wal() {
     needed_position = std::min(needed_position, replica->get_checkpoint().wal_position);
   }
   // The WAL grows by about the threshold until the next trim.
-  wal_.trim_to(needed_position, get_wal_threshold_bytes() + replay_credit_bytes_);
+  wal_.trim_to(needed_position, get_wal_threshold_bytes() + wal_credit_bytes_);
 }
 
 }  // namespace epochgraph::storage

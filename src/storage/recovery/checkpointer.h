@@ -4,8 +4,8 @@
 // writes take, so it backs off when the disk is busy, also because of other processes; but not
 // while it lags behind the WAL's growth, or behind a schedule that ends the round before the WAL
 // reaches checkpoint_max_wal_bytes. Above that, the round is overdue and runs without any delay.
-// That also holds while the disk is nearly full. The WAL that a parallel replay would make up for
-// counts toward neither limit.
+// That also holds while the disk is nearly full. With large replicas, the threshold and that limit
+// rise until the checkpoints write at most checkpoint_max_write_ratio times as much as the WAL.
 // A round also starts once a checkpoint is so old that deleted data in it must be erased, and
 // once it would replace a damaged file.
 // Threads: the event loop's.
@@ -43,11 +43,13 @@ class Checkpointer {
 
   WalSizes compute_wal_sizes() const;
   std::uint64_t compute_graph_bytes() const;
-  // These three are without replay_credit_bytes_.
+  // These three are without wal_credit_bytes_.
   std::uint64_t get_max_wal_bytes() const;
   std::uint64_t compute_proportional_wal_bytes() const;
   std::uint64_t get_wal_threshold_bytes() const;
-  void update_replay_credit(const WalSizes& sizes);
+  // The WAL between two rounds that checkpoint_max_write_ratio requires.
+  std::uint64_t compute_min_interval_bytes() const;
+  void update_wal_credit(const WalSizes& sizes);
   // True if a round would free space that the throttle needs.
   bool is_disk_short(const WalSizes& sizes) const;
   bool has_expired_checkpoint() const;
@@ -69,12 +71,11 @@ class Checkpointer {
   StorageContext& context_;
   const ReplicaSet& replica_set_;
   WalAppender& wal_;
-  const std::size_t cpu_count_;
   RateLimiter rate_limiter_;
   // From 100 to 149, drawn for each round, so that servers do not write at the same time.
   std::uint64_t threshold_percent_;
-  // What the threshold and the maximum of the WAL gain because several threads replay each replica.
-  std::uint64_t replay_credit_bytes_ = 0;
+  // What the threshold and the maximum of the WAL gain through checkpoint_max_write_ratio.
+  std::uint64_t wal_credit_bytes_ = 0;
   MonotonicTime earliest_start_time_;
   MonotonicTime next_retirement_time_;
   std::deque<PartitionId> remaining_partitions_;

@@ -56,7 +56,9 @@ Status DiskRecovery::start_recovery() {
     if (std::ranges::count(partitions_, partition) == 0) partitions_.push_back(partition);
     checkpoint_paths_[partition] = std::move(path);
   }
+  pending_task_count_ = 1;  // For open_wal.
   open_wal();
+  load_checkpoints();
   return {};
 }
 
@@ -87,7 +89,15 @@ void DiskRecovery::open_wal() {
         if (!log) return handle_wal_error(log.get_error());
         log_ = *std::move(log);
         position_ = {log_->get_first_index(), 0};
-        load_checkpoints();
+        for (const PartitionId partition : partitions_) {
+          if (!checkpoint_paths_.contains(partition))
+            add_replica(partition, replica_set_.create_empty_replica(partition, position_));
+        }
+        for (auto& [partition, loaded] : std::exchange(early_checkpoints_, {})) {
+          if (!add_loaded_replica(partition, std::move(loaded))) return;
+          finish_load();
+        }
+        finish_load();
       });
 }
 
@@ -122,25 +132,26 @@ bool DiskRecovery::has_memory_for_all_checkpoints() const {
 }
 
 void DiskRecovery::load_checkpoints() {
-  pending_task_count_ = 1;
   const bool is_deferred = !has_memory_for_all_checkpoints();
   if (is_deferred) spdlog::info("loading one checkpoint at a time because of the memory limit");
   for (const PartitionId partition : partitions_) {
     const auto path = checkpoint_paths_.find(partition);
-    if (path == checkpoint_paths_.end()) {
-      add_replica(partition, replica_set_.create_empty_replica(partition, position_));
-    } else if (is_deferred) {
+    if (path == checkpoint_paths_.end()) continue;
+    if (is_deferred) {
       deferred_checkpoints_.emplace(parse_checkpoint_epoch(path->second), partition);
     } else {
       ++pending_task_count_;
       start_checkpoint_load(
           context_, path->second, checkpoint_paths_.size(), [this] { release_optional_memory(); },
           [this, partition](Result<LoadedCheckpoint> loaded) {
-            if (add_loaded_replica(partition, std::move(loaded))) finish_load();
+            if (log_ == nullptr) {
+              early_checkpoints_.emplace(partition, std::move(loaded));
+            } else if (add_loaded_replica(partition, std::move(loaded))) {
+              finish_load();
+            }
           });
     }
   }
-  finish_load();
 }
 
 void DiskRecovery::load_deferred_checkpoint() {
@@ -328,6 +339,13 @@ void DiskRecovery::release_replayed_wal() {
 }
 
 void DiskRecovery::read_wal_records() {
+  needs_records_ = true;
+  if (!next_records_.empty()) return replay_records(std::exchange(next_records_, {}));
+  if (!is_reading_wal_) start_wal_read();
+}
+
+void DiskRecovery::start_wal_read() {
+  is_reading_wal_ = true;
   std::size_t thread_count = replicas_.size();
   for (const auto& [partition, replay] : parallel_replays_)
     thread_count += replay ? replay->get_thread_count() - 1 : 0;
@@ -345,11 +363,14 @@ void DiskRecovery::read_wal_records() {
       [this](Result<std::vector<std::string>> records) {
         // open_directory has just verified these records, so the next start repairs this.
         if (!records) return context_.loop.stop_with_failure(records.get_error().message);
-        replay_records(*std::move(records));
+        is_reading_wal_ = false;
+        next_records_ = *std::move(records);
+        if (needs_records_) read_wal_records();
       });
 }
 
 void DiskRecovery::replay_records(std::vector<std::string> records) {
+  needs_records_ = false;
   const auto epochs = std::make_shared<ReplayBatch>();
   for (std::string& record : records) {
     position_ = {position_.next_index + 1, position_.byte_offset + record.size()};
@@ -384,6 +405,12 @@ void DiskRecovery::replay_records(std::vector<std::string> records) {
   last_batch_ = epochs;
   pending_task_count_ = 1;
   for (const auto& [partition, replica] : replicas_) start_replay_tasks(partition);
+  // Many threads replay a batch in little more time than one needs to read it.
+  if (position_.next_index < log_->get_next_index() && !next_release_offset_ &&
+      context_.memory_guard.get_spare_bytes() >
+          2 * kSpareBytesPerBatchByte * kMaxReplayBatchBytes) {
+    start_wal_read();
+  }
   finish_replay_task();
 }
 
@@ -402,7 +429,7 @@ void DiskRecovery::start_replay_tasks(PartitionId partition) {
         context_.memory_guard.get_spare_bytes() > kMinSpareBytesForRegions * partitions_.size()) {
       ++pending_task_count_;
       run_for_result(
-          context_.loop, WorkerQueue::kCompute,
+          context_.loop, WorkerQueue::kLargeInput,
           [] { return MemoryRegion::create_resident_regions(kSpareRegionCount); },
           [this, keep_regions](std::vector<MemoryRegion> new_regions) {
             keep_regions(new_regions);
@@ -412,7 +439,7 @@ void DiskRecovery::start_replay_tasks(PartitionId partition) {
   }
   ++pending_task_count_;
   run_for_result(
-      context_.loop, WorkerQueue::kCompute,
+      context_.loop, WorkerQueue::kLargeInput,
       [epochs = last_batch_, regions, replica = replicas_.at(partition), &cursor,
        &guard = context_.memory_guard, parallel = entry->second] {
         if (parallel) parallel->apply_batch(*epochs, cursor);
@@ -449,7 +476,7 @@ bool DiskRecovery::finish_parallel_replays() {
     if (replay == nullptr) continue;
     ++pending_task_count_;
     context_.loop.run_on_worker(
-        WorkerQueue::kCompute, [replay = std::move(replay)] { replay->finish_replay(); },
+        WorkerQueue::kLargeInput, [replay = std::move(replay)] { replay->finish_replay(); },
         [this] { finish_replay_task(); });
   }
   return pending_task_count_ > 0;

@@ -1,13 +1,12 @@
-// Restarts the replicas from the server's own disk: loads the checkpoints, then replays the WAL,
-// both on workers and for all partitions in parallel. A corrupt file is treated as missing, which
-// leaves an older state for the log or a peer to repair. If a partition has no peer, corruption
-// stops the server instead. A large replica starts with a ParallelReplay.
-// Each checkpoint has its own copy of the replicated properties. If all copies might not fit in
-// memory, the checkpoints are deferred: each is loaded when the replay passes its epoch, and drops
-// its copy before the next one is loaded.
-// If an epoch of the WAL does not fit in memory, the replicas join the ReplicaSet early, and serve
-// the epochs that they have while the replay waits and goes on in steps on the event loop.
-// Threads: the event loop's.
+// Restarts the replicas from the server's own disk: loads the checkpoints while it opens the WAL,
+// then replays that, on workers and for all partitions in parallel. A corrupt file is treated as
+// missing, which leaves an older state for the log or a peer to repair. If a partition has no peer,
+// corruption stops the server instead. A large replica starts with a ParallelReplay. Each
+// checkpoint has its own copy of the replicated properties. If all copies might not fit in memory,
+// the checkpoints are deferred: each is loaded when the replay passes its epoch, and drops its copy
+// before the next one is loaded. If an epoch of the WAL does not fit in memory, the replicas join
+// the ReplicaSet early, and serve the epochs that they have while the replay waits and goes on in
+// steps on the event loop. Threads: the event loop's.
 #pragma once
 
 #include <absl/functional/any_invocable.h>
@@ -53,7 +52,9 @@ class DiskRecovery {
   void load_deferred_checkpoint();
   void finish_load();
   void read_final_horizon();
+  // Replays the records at position_, once they are read.
   void read_wal_records();
+  void start_wal_read();
   void replay_records(std::vector<std::string> records);
   void start_replay_tasks(PartitionId partition);
   // Null if one thread replays `replica`.
@@ -79,6 +80,10 @@ class DiskRecovery {
   std::vector<PartitionId> partitions_;
   std::map<PartitionId, std::string> checkpoint_paths_;
   std::multimap<Epoch, PartitionId> deferred_checkpoints_;
+  std::map<PartitionId, Result<LoadedCheckpoint>> early_checkpoints_;  // Until the WAL is open.
+  std::vector<std::string> next_records_;  // Those at position_, if they were read ahead.
+  bool is_reading_wal_ = false;
+  bool needs_records_ = false;
   std::shared_ptr<const ReplayBatch> last_batch_;
   // Of the replicas that have not finished last_batch_.
   std::map<PartitionId, ReplayBatch::Cursor> cursors_;

@@ -63,10 +63,14 @@ bool ParallelReplay::try_apply_entries(std::span<const ReplayBatch::Entry* const
     return false;
   }
   if (!applier_) {
-    applier_.emplace(partition,
-                     ShardedApplier::Options{.shard_count = thread_count_,
-                                             .may_extend_indexes = std::bind_front(
-                                                 &MemoryGuard::try_charge_index_bytes, &guard_)});
+    applier_.emplace(partition, ShardedApplier::Options{
+                                    .shard_count = thread_count_,
+                                    .may_extend_indexes = std::bind_front(
+                                        &MemoryGuard::try_charge_index_bytes, &guard_),
+                                    .may_divide_node = [this](std::uint64_t division_bytes) {
+                                      return division_bytes <= guard_.get_spare_bytes() / 2 &&
+                                             guard_.try_charge_bytes(division_bytes);
+                                    }});
   }
   std::vector<ReplayedEpoch> epochs;
   for (const ReplayBatch::Entry* entry : entries) {
@@ -81,8 +85,6 @@ bool ParallelReplay::try_apply_entries(std::span<const ReplayBatch::Entry* const
   for (std::size_t index = 0; index < entries.size(); ++index) {
     const PendingEpoch& pending = entries[index]->pending;
     const ReplayedEpoch& epoch = epochs[index];
-    replica_->get_replay_estimate().record_epoch(epoch.records.size(),
-                                                 epoch.replicated_records.size());
     replica_->record_applied_epoch({pending.record.epoch.position, pending.wal_position},
                                    epoch.timestamp, replica_->get_graph_bytes(), false);
   }
@@ -95,10 +97,11 @@ void ParallelReplay::finish_replay() {
   is_finished_ = true;
   if (!applier_) return;
   applier_->finish_replay();
+  spdlog::info(
+      "replayed {} epochs of partition {} on {} threads, with {} divisions of a node's edges",
+      epoch_count_, replica_->get_id(), thread_count_, applier_->get_division_count());
   applier_.reset();
   replica_->publish_partition_state();
-  spdlog::info("replayed {} epochs of partition {} on {} threads", epoch_count_, replica_->get_id(),
-               thread_count_);
 }
 
 }  // namespace epochgraph::storage

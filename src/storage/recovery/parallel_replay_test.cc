@@ -45,20 +45,6 @@ class ParallelReplayTest : public StorageTest {
     get_machine().cut_power();
     return hashes;
   }
-
-  // Like run_workload, but no node has more than one edge.
-  void run_uniform_workload(int epoch_count) {
-    for (int count = 0; count < epoch_count; ++count) {
-      std::string records;
-      for (int index = 0; index < 100; ++index) {
-        const auto make_node = [&] { return NodeReference{{}, Scalar::make_int(++edge_count_)}; };
-        append_record({Operation::kUpsertEdge, make_node(), make_node()}, records);
-      }
-      log_.closed_epoch = log_.append_epoch(records);
-      simulator_.scheduler.run_for(50ms);
-      if (log_.closed_epoch.value > 20) log_.horizon = log_.closed_epoch - 20;
-    }
-  }
 };
 
 TEST_F(ParallelReplayTest, KeepsEveryRetainedEpoch) {
@@ -101,54 +87,6 @@ TEST_F(ParallelReplayTest, EndsEarlyIfMemoryRunsOut) {
     get_machine().cut_power();
   }
   EXPECT_EQ(replay_counts, (std::set{0, 1, 2}));
-}
-
-class ReplayCreditTest : public ParallelReplayTest {
- protected:
-  // Returns the greatest size of the WAL during a workload, over checkpoint_max_wal_bytes. The
-  // retained epochs add about 0.4.
-  double measure_wal_ratio(bool has_hub, int thread_count = 8, int step_count = 150) {
-    settings_.replay_threads = thread_count;
-    settings_.checkpoint_min_wal_bytes = 1 << 30;
-    settings_.checkpoint_max_wal_bytes = 128 << 10;
-    start_cluster(1);
-    if (is_old_version_) {
-      Catalog catalog = log_.catalog;
-      catalog.cluster_version = kThirdClusterVersion;
-      log_.append_epoch({}, std::move(catalog));
-    }
-    double max_bytes = 0;
-    for (int step = 0; step < step_count; ++step) {
-      has_hub ? run_workload(10, 100) : run_uniform_workload(10);
-      max_bytes = std::max(max_bytes, get_metric(kServer, "storage_wal_bytes"));
-    }
-    return max_bytes / kPartitionCount / static_cast<double>(settings_.checkpoint_max_wal_bytes);
-  }
-
-  bool is_old_version_ = false;
-};
-
-TEST_F(ReplayCreditTest, WalGrowsWithThreadCount) {
-  const double ratio = measure_wal_ratio(false);
-  EXPECT_GT(ratio, 4);
-  EXPECT_LT(ratio, 8);
-}
-
-TEST_F(ReplayCreditTest, WalGrowsLittleIfOneNodeHasMostUpdates) {
-  EXPECT_LT(measure_wal_ratio(true), 2);
-}
-
-TEST_F(ReplayCreditTest, WalKeepsItsLimitWhileRollbackIsPossible) {
-  struct OldCluster : ReplayCreditTest {
-    OldCluster() { is_old_version_ = true; }
-    void TestBody() override {}
-    using ReplayCreditTest::measure_wal_ratio;
-  };
-  constexpr int kStepCount = 60;
-  // The simulation is deterministic, and one thread earns no credit.
-  const double serial_ratio = OldCluster().measure_wal_ratio(false, /*thread_count=*/1, kStepCount);
-  EXPECT_LT(serial_ratio, 1.5);
-  EXPECT_EQ(OldCluster().measure_wal_ratio(false, /*thread_count=*/8, kStepCount), serial_ratio);
 }
 
 }  // namespace
