@@ -1,6 +1,7 @@
 """Checks a recorded history of the payments workload against docs/scoring.md and the reference."""
 
 import copy
+import itertools
 from collections import defaultdict
 from typing import Iterable, Optional
 
@@ -96,7 +97,9 @@ def check_reads(history: History, report: Report, reads: Iterable[dict]) -> None
 
 
 def check_rows(history: History, report: Report, shard: int = 0, shard_count: int = 1) -> None:
-    check_reads(history, report, history.reads_by_epoch[shard::shard_count])
+    groups = itertools.groupby(history.reads_by_epoch, lambda read: read["reply"]["epoch"])
+    selected_groups = itertools.islice(groups, shard, None, shard_count)
+    check_reads(history, report, (read for _, reads in selected_groups for read in reads))
 
 
 def check_checkouts(history: History, report: Report) -> None:

@@ -9,12 +9,13 @@ from pathlib import Path
 from typing import Optional
 
 from harness.client import format_events
-from history.clients import INGEST_TIMEOUT_MS, RecordedClient, build_read
+from history.clients import INGEST_TIMEOUT_MS, PIPELINE_DEPTH, RecordedClient, build_read
 from history.payments import queries, workload
 from history.payments.workload import MAIN_STREAM, REQUEST_STREAM, EventGenerator
 
 SCHEMA_CHANGE_INTERVAL_S = 8
 DUMP_INTERVAL_S = 10
+HUB_READ_DURATION_S = 4
 QUERY_SET_SIZE = 6
 # Extends the time for retries from 30 s to 55 s.
 REQUEST_TIME_LEAD_MS = 25_000
@@ -184,6 +185,38 @@ class PaymentsClient(RecordedClient):
             if record["status"] == 200 and "at_epoch" not in options:
                 labels.append((record["end"], record["reply"]["epoch"]))
             time.sleep(3 * self.config["client_delay_s"])
+
+    def run_hub_readers(self) -> None:
+        """Reads one hub on several connections at once, mostly at the last second's epochs.
+
+        The repetition of a statement at an epoch costs the checker nothing.
+        """
+        epochs, payments = [], EventGenerator(self.config, self.name)
+
+        def choose_statements() -> list[dict]:
+            merchant = self.generator.choice([1, 2, 2, 3, 6, 7])
+            payment = payments.generate_payment(merchant, workload.get_time_ms())
+            params = queries.build_params(self.generator, payment)
+            templates = [queries.choose_template(self.generator) for _ in range(3)]
+            return [queries.build_statement(template, params) for template in templates]
+
+        def send_reads(index: int, statements: list[dict], deadline: float) -> None:
+            while time.monotonic() < deadline and not self.recorder.is_stopped():
+                options = {"timeout_ms": 500}
+                if index > 0 and epochs:
+                    options["at_epoch"] = self.generator.choice(epochs[-3 * index**2 :])
+                request = build_statements_read(2 * statements, options)
+                record = self.choose_connection(index).send_request(*request)
+                if record["status"] == 200 and index == 0:
+                    epochs.append(record["reply"]["epoch"])
+                time.sleep(self.config["client_delay_s"] * (1 if index else 4))
+
+        with ThreadPoolExecutor(PIPELINE_DEPTH) as pool:
+            while not self.recorder.is_stopped():
+                arguments = choose_statements(), time.monotonic() + HUB_READ_DURATION_S
+                calls = [pool.submit(send_reads, n, *arguments) for n in range(PIPELINE_DEPTH)]
+                for call in calls:
+                    call.result()
 
 
 if __name__ == "__main__":

@@ -45,6 +45,8 @@ class ReferenceGraph:
         self.database.create_function("get_deviation", 3, get_deviation)
         self.schema_state = INITIAL_SCHEMA_STATE
         self.suppressed_cards: set[str] = set()
+        self.cached_state: Optional[tuple] = None
+        self.cached_rows: dict[tuple, list] = {}
 
     def change_schema(self, state: dict, time_ms: int) -> None:
         if self.schema_state["ttl_ms"] == SHORT_TTL_MS:  # An expired edge never returns.
@@ -104,4 +106,9 @@ class ReferenceGraph:
         if "p.note" in cypher and not self.schema_state["has_note"]:
             return None
         params = {**statement["params"], "now": time_ms, "ttl": self.schema_state["ttl_ms"]}
-        return self.database.execute(sql, params).fetchall()
+        state = time_ms, self.database.total_changes, self.schema_state
+        if state != self.cached_state:
+            self.cached_state, self.cached_rows = state, {}
+        if (key := (sql, *params.values())) not in self.cached_rows:
+            self.cached_rows[key] = self.database.execute(sql, params).fetchall()
+        return self.cached_rows[key]

@@ -40,6 +40,7 @@ def parse_arguments() -> argparse.Namespace:
     parser.add_argument("--null-times", action="store_true", help="some edges never expire")
     parser.add_argument("--events-per-second", type=int, default=2000)
     parser.add_argument("--checkout-clients", type=int, default=2)
+    parser.add_argument("--hub-readers", type=int, default=0, help="each has four connections")
     parser.add_argument("--upgrade-from", type=Path, metavar="BINARY", help="of release 0.2.1")
     parser.add_argument("--restores", action="store_true", help="end with a backup and a recovery")
     arguments = run.parse_arguments(parser)
@@ -92,6 +93,7 @@ def produce_messages(kafka: MockKafka, recorder: Recorder, config: dict) -> None
 
 def list_client_commands(arguments: argparse.Namespace, directory: Path) -> list[list]:
     clients = [("run_producer", workload.MAIN_STREAM)]
+    clients += [("run_hub_readers", f"hubs{index}") for index in range(arguments.hub_readers)]
     clients += [("run_reader", f"reader{index}") for index in range(arguments.readers)]
     clients += [("run_checkouts", f"till{index}") for index in range(arguments.checkout_clients)]
     command = [sys.executable, "-m", "history.payments.clients", directory]
