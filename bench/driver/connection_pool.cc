@@ -11,6 +11,7 @@ namespace {
 
 constexpr Duration kMaintenanceInterval = 10ms;
 constexpr Duration kReconnectDelay = 50ms;
+constexpr Duration kResetReconnectDelay = 500ms;
 constexpr Duration kHandshakeTimeout = 15s;
 constexpr Duration kConnectTimeout = 10s;
 // Replaces kConnectTimeout once only endpoints without any connection are missing.
@@ -116,6 +117,7 @@ void ConnectionPool::release_connection(Connection& connection) {
 }
 
 void ConnectionPool::reset_endpoint(std::size_t endpoint_index) {
+  endpoints_[endpoint_index].reset_time = get_monotonic_time();
   for (Connection& connection : connections_) {
     if (connection.endpoint_index == endpoint_index && connection.is_ready) {
       fail_connection(connection);
@@ -242,6 +244,11 @@ void ConnectionPool::decode_replies(Connection& connection) {
 
 bool ConnectionPool::may_open_connection(const EndpointState& endpoint, MonotonicTime now) const {
   if (now - endpoint.failure_time < kReconnectDelay) return false;
+  if (now - endpoint.reset_time < kResetReconnectDelay &&
+      2 * std::ranges::count(endpoints_, std::size_t{0}, &EndpointState::ready_count) <=
+          std::ssize(endpoints_)) {
+    return false;
+  }
   // One connection probes an endpoint that has none.
   if (endpoint.ready_count == 0) return endpoint.opening_count == 0;
   return endpoint.opening_count < kMaxOpeningCount && (!is_measuring_ || now >= next_open_time_);

@@ -74,7 +74,8 @@ class ConnectionPool {
   void flush_connection(Connection& connection);
   // Returns an acquired connection on which nothing was sent.
   void release_connection(Connection& connection);
-  // Fails the requests of every connection to the endpoint, and reconnects.
+  // Fails the requests of every connection to the endpoint, and reconnects. While half of the
+  // endpoints are ready, that waits until a gateway that is cut off fails its handshake.
   void reset_endpoint(std::size_t endpoint_index);
   // Repeats the handshake on an idle connection of each endpoint, and resets the endpoints that do
   // not answer within `timeout`. Only HTTP allows this.
@@ -89,6 +90,7 @@ class ConnectionPool {
     std::size_t ready_count = 0;
     std::size_t opening_count = 0;
     MonotonicTime failure_time;  // Of any connection.
+    MonotonicTime reset_time;
   };
 
   bool may_open_connection(const EndpointState& endpoint, MonotonicTime now) const;

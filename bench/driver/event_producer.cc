@@ -28,6 +28,7 @@ EventProducer::EventProducer(const Target& target, const ProducerOptions& option
       stall_limit_(options.max_stall_timeout),
       progress_interval_(options.max_stall_timeout / kStallIntervalCount),
       has_alternatives_(target.endpoints.size() > 1) {
+  statistics_.max_stall_times.resize(target.endpoints.size());
   pool_.wait_until_connected();
 }
 
@@ -66,18 +67,28 @@ void EventProducer::take_batch(std::uint64_t event_count) {
 
 void EventProducer::exchange_requests(MonotonicTime deadline) {
   const MonotonicTime now = get_monotonic_time();
+  record_stall(now);
   recover_from_stall(now);
   for (auto& [last_seq, pending] : pending_batches_) {
     if (pending.endpoint_index || now < pending.retry_time) continue;
     Connection* connection = pool_.acquire_idle_connection();
     if (connection == nullptr) break;
     pending.endpoint_index = connection->endpoint_index;
+    pending.send_time = now;
     connection->protocol->encode_events(pending.batch, connection->output);
     pool_.add_request(*connection, {RequestKind::kEvents, last_seq});
     pool_.flush_connection(*connection);
   }
   statistics_.busy_time += get_monotonic_time() - now;
   pool_.poll_replies(deadline);
+}
+
+void EventProducer::record_stall(MonotonicTime now) {
+  if (pending_batches_.empty()) return;
+  const PendingBatch& oldest = pending_batches_.begin()->second;
+  if (!oldest.endpoint_index) return;
+  Duration& max_time = statistics_.max_stall_times[*oldest.endpoint_index];
+  max_time = std::max(max_time, now - std::max(progress_time_, oldest.send_time));
 }
 
 void EventProducer::recover_from_stall(MonotonicTime now) {

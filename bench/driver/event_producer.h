@@ -35,6 +35,9 @@ struct PositionObservation {
 struct ProducerStatistics {
   std::vector<PositionObservation> acknowledgements;  // In ascending order.
   std::map<std::string, std::uint64_t> retry_counts;  // By error code.
+  // By endpoint: the longest time for which it had the oldest unconfirmed batch. The stream is
+  // ordered, so that time adds to the staleness at every gateway.
+  std::vector<Duration> max_stall_times;
   Duration busy_time{};  // Spent taking batches from the source and writing requests.
 };
 
@@ -55,12 +58,14 @@ class EventProducer {
   struct PendingBatch {
     EventBatch batch;
     std::optional<std::size_t> endpoint_index;  // Set while a request is in flight.
+    MonotonicTime send_time;
     MonotonicTime retry_time;
   };
 
   bool can_take_batch() const;
   void take_batch(std::uint64_t event_count);
   void exchange_requests(MonotonicTime deadline);
+  void record_stall(MonotonicTime now);
   void recover_from_stall(MonotonicTime now);
   void handle_reply(std::uint64_t last_seq, const Reply& reply);
 

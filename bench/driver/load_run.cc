@@ -42,6 +42,10 @@ RunResult run_load(const Target& event_target, const Target& query_target,
                    const std::function<void(std::string_view)>& announce_phase) {
   prctl(PR_SET_TIMERSLACK, 1000);  // In nanoseconds; inherited by the threads.
   RunResult result;
+  std::ranges::transform(query_target.endpoints, std::back_inserter(result.query_addresses),
+                         &Endpoint::authority);
+  std::ranges::transform(event_target.endpoints, std::back_inserter(result.event_addresses),
+                         &Endpoint::authority);
   std::optional<EventProducer> producer;
   std::deque<QueryClient> clients;
   std::optional<QueryClient> probe_client;

@@ -29,6 +29,9 @@ struct RunResult {
   Schedule schedule;
   std::uint64_t final_seq = 0;
   std::vector<QueryTemplate> templates;
+  // The authorities of the targets' endpoints.
+  std::vector<std::string> query_addresses;
+  std::vector<std::string> event_addresses;
   ProducerStatistics producer;
   QueryStatistics queries;
   QueryStatistics probes;

@@ -43,6 +43,12 @@ void QueryLatencies::merge_latencies(const QueryLatencies& other) {
 void QueryStatistics::merge_statistics(const QueryStatistics& other) {
   merge_latency_lists(by_template, other.by_template);
   merge_latency_lists(by_second, other.by_second);
+  by_endpoint.resize(other.by_endpoint.size());
+  for (std::size_t index = 0; index < by_endpoint.size(); ++index) {
+    merge_latency_lists(by_endpoint[index].by_second, other.by_endpoint[index].by_second);
+    for (const auto& [code, count] : other.by_endpoint[index].error_counts)
+      by_endpoint[index].error_counts[code] += count;
+  }
   failure_latency.merge_histogram(other.failure_latency);
   send_delay.merge_histogram(other.send_delay);
   for (const auto& [code, summary] : other.errors) {
@@ -80,6 +86,7 @@ void QueryClient::run_schedule(const Schedule& schedule) {
   schedule_ = schedule;
   arrival_time_ = schedule.start;
   statistics_.by_second.resize(schedule.second_count);
+  statistics_.by_endpoint.resize(target_.endpoints.size(), {statistics_.by_second});
   // Every arrival before the end of the window gets an outcome, however late.
   const auto is_sending = [&](MonotonicTime now) {
     return now < schedule.stop ||
@@ -184,7 +191,7 @@ void QueryClient::abandon_overdue_queries(MonotonicTime now) {
 void QueryClient::abandon_query(std::size_t slot) {
   Reply reply = {.error_code = kNotSent,
                  .error_message = "every connection was busy or closed until the timeout"};
-  record_outcome(slot, reply);
+  record_outcome(slot, reply, nullptr);
 }
 
 std::size_t QueryClient::take_resend_slot() {
@@ -251,10 +258,10 @@ void QueryClient::handle_reply(Connection& connection, std::size_t slot, Reply& 
     }
     connection.last_epoch = reply.epoch;
   }
-  record_outcome(slot, reply);
+  record_outcome(slot, reply, &statistics_.by_endpoint[connection.endpoint_index]);
 }
 
-void QueryClient::record_outcome(std::size_t slot, Reply& reply) {
+void QueryClient::record_outcome(std::size_t slot, Reply& reply, EndpointStatistics* endpoint) {
   const MonotonicTime now = get_monotonic_time();
   const PendingQuery& pending = slots_[slot];
   free_slots_.push_back(slot);
@@ -272,7 +279,9 @@ void QueryClient::record_outcome(std::size_t slot, Reply& reply) {
 
   const Duration latency = now - pending.scheduled_time;
   for (QueryLatencies* latencies :
-       {&statistics_.by_template[pending.query.template_index], &statistics_.by_second[*second]}) {
+       {&statistics_.by_template[pending.query.template_index], &statistics_.by_second[*second],
+        endpoint != nullptr ? &endpoint->by_second[*second] : nullptr}) {
+    if (latencies == nullptr) continue;
     latencies->all.record_duration(is_answered ? latency : std::max(latency, timeout_));
     if (is_answered) latencies->answered.record_duration(latency);
     latencies->nonzero_count += is_answered && reply.has_nonzero_value ? 1 : 0;
@@ -280,6 +289,7 @@ void QueryClient::record_outcome(std::size_t slot, Reply& reply) {
   }
   if (!is_answered) {
     statistics_.failure_latency.record_duration(latency);
+    if (endpoint != nullptr) ++endpoint->error_counts[reply.error_code];
     ErrorSummary& summary = statistics_.errors[reply.error_code];
     if (summary.count++ == 0) summary.first_message = reply.error_message;
     const QueryTemplate& query_template = source_.get_templates()[pending.query.template_index];

@@ -46,11 +46,18 @@ struct ErrorSummary {
   std::string first_message;
 };
 
+// Of the queries that were sent to one endpoint.
+struct EndpointStatistics {
+  std::vector<QueryLatencies> by_second;
+  std::map<std::string, std::uint64_t> error_counts;  // By code.
+};
+
 // Of the queries scheduled in the measurement window, except for `positions`, `writes` and
 // `sent_count`.
 struct QueryStatistics {
   std::vector<QueryLatencies> by_template;
   std::vector<QueryLatencies> by_second;
+  std::vector<EndpointStatistics> by_endpoint;
   LatencyHistogram failure_latency;
   LatencyHistogram send_delay;  // From the scheduled to the real send: the driver's own share.
   std::map<std::string, ErrorSummary> errors;
@@ -95,7 +102,8 @@ class QueryClient {
   void send_due_retries(MonotonicTime now);
   void record_write(const PendingQuery& pending, const Reply& reply, MonotonicTime now);
   void handle_reply(Connection& connection, std::size_t slot, Reply& reply);
-  void record_outcome(std::size_t slot, Reply& reply);
+  // `endpoint` is null for a query that was not sent.
+  void record_outcome(std::size_t slot, Reply& reply, EndpointStatistics* endpoint);
   void record_samples(Query query, const Reply& reply);
 
   const Target& target_;

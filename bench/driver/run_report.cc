@@ -20,9 +20,9 @@ LatencyHistogram merge_histograms(const std::vector<LatencyHistogram>& histogram
   return total;
 }
 
-QueryLatencies merge_templates(const QueryStatistics& statistics) {
+QueryLatencies merge_latencies(const std::vector<QueryLatencies>& parts) {
   QueryLatencies total;
-  for (const QueryLatencies& latencies : statistics.by_template) total.merge_latencies(latencies);
+  for (const QueryLatencies& latencies : parts) total.merge_latencies(latencies);
   return total;
 }
 
@@ -71,12 +71,36 @@ void write_errors(JsonWriter& writer, std::string_view key, const QueryStatistic
   writer.end_object();
 }
 
+void write_counts(JsonWriter& writer, std::string_view key,
+                  const std::map<std::string, std::uint64_t>& counts) {
+  writer.write_key(key).begin_object();
+  for (const auto& [code, count] : counts) writer.write_key(code).write_unsigned(count);
+  writer.end_object();
+}
+
 void write_part_errors(JsonWriter& writer, const QueryStatistics& statistics) {
   writer.write_key("errors_by_query").begin_object();
-  for (const auto& [name, counts] : statistics.part_error_counts) {
-    writer.write_key(name).begin_object();
-    for (const auto& [code, count] : counts) writer.write_key(code).write_unsigned(count);
-    writer.end_object();
+  for (const auto& [name, counts] : statistics.part_error_counts)
+    write_counts(writer, name, counts);
+  writer.end_object();
+}
+
+void write_gateways(JsonWriter& writer, const RunResult& result) {
+  writer.write_key("gateways").begin_object();
+  for (std::size_t index = 0; index < result.queries.by_endpoint.size(); ++index) {
+    const EndpointStatistics& endpoint = result.queries.by_endpoint[index];
+    writer.write_key(result.query_addresses[index]).begin_object();
+    write_query_figures(writer, merge_latencies(endpoint.by_second), endpoint.by_second.size());
+    write_counts(writer, "errors", endpoint.error_counts);
+    writer.write_key("answered_p99_ms_by_second").begin_array();
+    for (const QueryLatencies& latencies : endpoint.by_second)
+      writer.write_float(latencies.answered.get_percentile_ms(0.99));
+    writer.end_array().end_object();
+  }
+  writer.end_object().write_key("max_stream_stall_ms").begin_object();
+  for (std::size_t index = 0; index < result.producer.max_stall_times.size(); ++index) {
+    writer.write_key(result.event_addresses[index])
+        .write_float(1000 * convert_to_seconds(result.producer.max_stall_times[index]));
   }
   writer.end_object();
 }
@@ -144,7 +168,7 @@ std::string format_run_report(const RunResult& result) {
   std::string output;
   JsonWriter writer(output);
   writer.begin_object().write_key("seconds").write_unsigned(schedule.second_count);
-  write_query_figures(writer, merge_templates(result.queries), schedule.second_count);
+  write_query_figures(writer, merge_latencies(result.queries.by_template), schedule.second_count);
   writer.write_key("events_per_second")
       .write_float(compute_ratio(event_count, schedule.second_count));
   writer.write_key("producer_busy_ratio")
@@ -156,17 +180,15 @@ std::string format_run_report(const RunResult& result) {
   writer.write_key("final_seq").write_unsigned(result.final_seq);
   write_percentiles(writer, "staleness_", merge_histograms(staleness));
   write_percentiles(writer, "acknowledgement_", merge_histograms(acknowledgement));
-  write_percentiles(writer, "min_positions_", merge_templates(result.probes).all);
+  write_percentiles(writer, "min_positions_", merge_latencies(result.probes.by_template).all);
   write_percentiles(writer, "failure_", result.queries.failure_latency);
   write_percentiles(writer, "send_delay_", result.queries.send_delay);
   write_errors(writer, "errors", result.queries);
   write_part_errors(writer, result.queries);
   write_errors(writer, "min_positions_errors", result.probes);
-  writer.write_key("event_retries").begin_object();
-  for (const auto& [code, count] : result.producer.retry_counts) {
-    writer.write_key(code).write_unsigned(count);
-  }
-  writer.end_object().write_key("templates").begin_object();
+  write_counts(writer, "event_retries", result.producer.retry_counts);
+  write_gateways(writer, result);
+  writer.write_key("templates").begin_object();
   for (std::size_t index = 0; index < result.templates.size(); ++index) {
     writer.write_key(result.templates[index].name).begin_object();
     write_query_figures(writer, result.queries.by_template[index], schedule.second_count);

@@ -86,6 +86,14 @@ def compute_work_figures(metrics, request_count):
     return figures
 
 
+def compute_other_gateway_figures(report: dict, faulty_nodes: list[dict]) -> dict:
+    """Leaves out the faulty nodes' own clients. A query that was never sent counts as an error."""
+    addresses = {node.get(protocol) for node in faulty_nodes for protocol in ("http", "bolt")}
+    gateways = report["gateways"]
+    own_error_count = sum(gateways[name]["error_count"] for name in addresses & gateways.keys())
+    return {"other_gateways_error_count": report["error_count"] - own_error_count}
+
+
 def measure_run(
     cluster, arguments, seconds, stream, cpu_list=None, fault=None, on_start=None, on_measuring=None
 ):
@@ -116,6 +124,7 @@ def measure_run(
         entry.update(sample)
     if injector:
         report["fault"] = injector.report
+        report.update(compute_other_gateway_figures(report, injector.nodes))
     else:  # A restart resets the counters.
         metrics = cluster.read_metrics() - start_metrics
         report.update(compute_work_figures(metrics, report["sent_request_count"]))

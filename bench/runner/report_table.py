@@ -59,18 +59,30 @@ def format_runs(runs):
         "p50 ms": "query_p50_ms",
         "p99 ms": "query_p99_ms",
         "worst 1 s": "worst_second_query_p99_ms",
+        "answered 1 s": "worst_second_answered_p99_ms",
         "staleness p99": "staleness_p99_ms",
         "stale 1 s": "worst_second_staleness_p99_ms",
         "errors": "error_count",
+        "at others": "other_gateways_error_count",
         "cores": "server_cpu_cores",
     }
     rows = [
         [format_run_name(run)]
-        + [run[figure] for figure in figures.values()]
+        + [run.get(figure) for figure in figures.values()]
         + ["yes" if run["is_sustained"] else "no"]
         for run in runs
     ]
     return format_table(["run", *figures, "sustained"], rows)
+
+
+def format_gateways(run: dict) -> str:
+    rows = [
+        [address, figures["queries_per_second"], max(figures["answered_p99_ms_by_second"])]
+        + [run["max_stream_stall_ms"].get(address), format_pairs(figures["errors"])]
+        for address, figures in run["gateways"].items()
+    ]
+    header = [format_run_name(run), "queries/s", "answered 1 s", "stream stall ms", "errors"]
+    return format_table(header, rows)
 
 
 def format_pairs(values):
@@ -147,4 +159,5 @@ def format_details(report):
 
 def format_report(report):
     sections = [format_latencies(report), format_details(report)]
+    sections += [format_gateways(run) for run in report["runs"] or [report] if "fault" in run]
     return "\n\n".join(sections + ([format_runs(report["runs"])] if report["runs"] else []))

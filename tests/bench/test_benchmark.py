@@ -16,6 +16,8 @@ def test_checks_answers_and_fails_over_when_a_gateway_is_killed(tmp_path):
     report = run_benchmark(tmp_path, "--scale", 0.001, "--seconds", 4, *fault)
     assert report["wrong_answers"] == 0
     assert report["position_error"] == 0
+    answer_counts = [gateway["answer_count"] for gateway in report["gateways"].values()]
+    assert sum(answer_counts) == report["answer_count"]
     assert report["bytes_per_edge"] > 0
     assert report["nonempty_ratio"] >= 0.2
     assert report["series"][-1]["answer_count"] > 0
