@@ -1,5 +1,7 @@
 #include "gateway/query/load_control.h"
 
+#include <vector>
+
 namespace epochgraph {
 namespace {
 
@@ -8,8 +10,39 @@ constexpr std::int64_t kEfficientLimit = 256;
 constexpr std::int64_t kMinLimit = 32;
 constexpr Duration kMaxLoopDelay = 2ms;
 constexpr Duration kMinAdjustmentInterval = 10ms;
+constexpr int kOutlierFactor = 3;
+// In samples of all servers.
+constexpr std::uint64_t kThresholdInterval = 64;
+constexpr std::uint64_t kServerLifetime = 1024;
 
 }  // namespace
+
+void LatencyPercentile::record_latency(Duration latency, ServerId server) {
+  if (server != ServerId() && update_mean(latency, server) > outlier_threshold_) return;
+  // The two steps cancel out where 1 sample in 20 is above the estimate.
+  value_ns_ *= static_cast<double>(latency.count()) > value_ns_ ? 1.0095 : 0.9995;
+  value_ns_ = std::max(value_ns_, static_cast<double>(min_hedge_delay_.count()) / 4 + 1);
+}
+
+Duration LatencyPercentile::update_mean(Duration latency, ServerId server) {
+  ServerLatency& entry = servers_.try_emplace(server, latency).first->second;
+  const Duration mean = entry.mean += (latency - entry.mean) / 8;
+  entry.sample_number = ++sample_count_;
+  if (sample_count_ % kThresholdInterval == 0) update_outlier_threshold();
+  return mean;
+}
+
+void LatencyPercentile::update_outlier_threshold() {
+  absl::erase_if(servers_, [&](const auto& entry) {
+    return entry.second.sample_number + kServerLifetime < sample_count_;
+  });
+  std::vector<Duration> means;
+  for (const auto& [server, entry] : servers_) means.push_back(entry.mean);
+  // The upper median, because one of two servers is no minority.
+  const auto median = means.begin() + std::ssize(means) / 2;
+  std::ranges::nth_element(means, median);
+  outlier_threshold_ = std::max(kOutlierFactor * *median, min_hedge_delay_);
+}
 
 void ConcurrencyLimit::record_execution(Duration elapsed, Duration timeout, MonotonicTime now) {
   mean_execution_time_ += (elapsed - mean_execution_time_) / limit_;

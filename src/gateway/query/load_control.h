@@ -2,13 +2,44 @@
 // See journal/design/hedging.md and journal/design/query-admission.md.
 #pragma once
 
+#include <absl/container/flat_hash_map.h>
+
 #include <algorithm>
 #include <cstdint>
 
+#include "base/ids.h"
 #include "base/time.h"
 #include "gateway/gateway_settings.h"
 
 namespace epochgraph {
+
+// Estimates the 95th percentile of read latency. It leaves out the servers that are much slower
+// than the median one, since those are the servers whose reads should be hedged.
+class LatencyPercentile {
+ public:
+  LatencyPercentile(Duration initial_value, Duration min_hedge_delay)
+      : min_hedge_delay_(min_hedge_delay), value_ns_(static_cast<double>(initial_value.count())) {}
+
+  Duration get_value() const { return Duration(static_cast<std::int64_t>(value_ns_)); }
+  // `server` is ServerId() for a read that needed no message.
+  void record_latency(Duration latency, ServerId server);
+
+ private:
+  struct ServerLatency {
+    Duration mean{};
+    std::uint64_t sample_number = 0;  // Of its last sample.
+  };
+
+  // Returns the server's new mean.
+  Duration update_mean(Duration latency, ServerId server);
+  void update_outlier_threshold();
+
+  const Duration min_hedge_delay_;
+  double value_ns_;
+  absl::flat_hash_map<ServerId, ServerLatency> servers_;
+  std::uint64_t sample_count_ = 0;
+  Duration outlier_threshold_ = Duration::max();
+};
 
 // When a read may be repeated on another replica. The delay follows the 95th percentile, and a
 // token bucket caps the extra reads, so hedging fades when every replica is slow.
@@ -20,15 +51,11 @@ class HedgePolicy {
 
   // Replicas in other sites have their own percentile.
   Duration get_delay(bool is_remote = false) const {
-    const double percentile_ns = is_remote ? remote_percentile_ns_ : percentile_ns_;
-    return std::max(min_delay_, Duration(static_cast<std::int64_t>(2 * percentile_ns)));
+    return std::max(min_delay_, 2 * (is_remote ? remote_percentile_ : percentile_).get_value());
   }
 
-  void record_latency(Duration latency, bool is_remote = false) {
-    double& percentile_ns = is_remote ? remote_percentile_ns_ : percentile_ns_;
-    // The two steps cancel out where 1 sample in 20 is above the estimate.
-    percentile_ns *= static_cast<double>(latency.count()) > percentile_ns ? 1.0095 : 0.9995;
-    percentile_ns = std::max(percentile_ns, static_cast<double>(min_delay_.count()) / 4 + 1);
+  void record_latency(Duration latency, ServerId server = {}, bool is_remote = false) {
+    (is_remote ? remote_percentile_ : percentile_).record_latency(latency, server);
     tokens_ = std::min(tokens_ + tokens_per_read_, kMaxTokens);
   }
 
@@ -43,8 +70,8 @@ class HedgePolicy {
 
   const Duration min_delay_;
   const double tokens_per_read_;
-  double percentile_ns_ = 1e6;
-  double remote_percentile_ns_ = 30e6;
+  LatencyPercentile percentile_{1ms, min_delay_};
+  LatencyPercentile remote_percentile_{30ms, min_delay_};
   double tokens_ = kMaxTokens;
 };
 

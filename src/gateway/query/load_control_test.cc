@@ -13,6 +13,24 @@ TEST(HedgePolicy, DelayFollowsTheTailAndKeepsItsMinimum) {
   EXPECT_EQ(policy.get_delay(), 5ms);
 }
 
+// Eight servers answer in turn, of which `slow_count` take 150 ms, and the others 2 to 4 ms.
+Duration record_reads(HedgePolicy& policy, std::uint32_t slow_count) {
+  for (std::uint32_t index = 0; index < 40'000; ++index) {
+    policy.record_latency(index % 8 < slow_count ? 150ms : 2ms + index % 3 * 1ms,
+                          ServerId(index % 8 + 1));
+  }
+  return policy.get_delay();
+}
+
+TEST(HedgePolicy, DelayIgnoresAMinorityOfSlowServers) {
+  HedgePolicy policy{GatewaySettings()};
+  for (const std::uint32_t slow_count : {0, 1, 3})
+    EXPECT_NEAR(record_reads(policy, slow_count) / 1ms, 8, 1) << slow_count;
+  for (const std::uint32_t slow_count : {4, 8})
+    EXPECT_NEAR(record_reads(policy, slow_count) / 1ms, 300, 10) << slow_count;
+  EXPECT_NEAR(record_reads(policy, 1) / 1ms, 8, 1);
+}
+
 TEST(HedgePolicy, BudgetIsATenthOfTheReads) {
   HedgePolicy policy{GatewaySettings()};
   while (policy.take_token()) {

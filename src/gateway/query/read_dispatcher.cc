@@ -291,7 +291,7 @@ void ReadDispatcher::handle_reply(ServerId sender, ReadReply& reply) {
   }
   if (attempt->state != AttemptState::kDeferred && !read->is_stalled &&
       read->parameters.priority == ReadPriority::kInteractive) {
-    hedge_policy_.record_latency(now - attempt->send_time, selector_.is_remote(sender));
+    hedge_policy_.record_latency(now - attempt->send_time, sender, selector_.is_remote(sender));
     forwarding_policy_.record_latency(sender, now - attempt->send_time, now);
   }
   if (selector_.is_remote(sender)) avoid_overtaken_replicas(*read, now);
