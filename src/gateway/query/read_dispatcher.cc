@@ -92,7 +92,7 @@ void ReadDispatcher::apply_view() {
   }
   if (impaired_replicas_ != timeline.get_health().impaired_replicas) {
     impaired_replicas_ = timeline.get_health().impaired_replicas;
-    selector_.set_impaired_replicas(impaired_replicas_);
+    selector_.set_impaired_replicas(impaired_replicas_, context_.loop.get_time());
   }
   update_down_partitions();
 }
@@ -443,7 +443,8 @@ void ReadDispatcher::check_read(std::uint64_t read_id, Read& read, MonotonicTime
           std::max(attempt.send_time, overdue_send_time.value_or(attempt.send_time));
     }
   }
-  if (is_answer_expected || now >= read.parameters.deadline) return;
+  if (is_answer_expected) return hedge_cold_read(read_id, read, now);
+  if (now >= read.parameters.deadline) return;
   if (const Status status = check_partition(read.parameters, now); !status) {
     return fail_read(read_id, read, status.get_error());
   }
@@ -477,6 +478,21 @@ void ReadDispatcher::check_read(std::uint64_t read_id, Read& read, MonotonicTime
   silent_partitions_.try_emplace(read.parameters.partition, send_time);
   if (!std::exchange(read.is_stalled, true))
     read.parameters.listener->handle_read_stall(ReadParameters(read.parameters));
+}
+
+void ReadDispatcher::hedge_cold_read(std::uint64_t read_id, Read& read, MonotonicTime now) {
+  if (read.send_count != 1 || read.parameters.priority != ReadPriority::kInteractive ||
+      read.attempts[0].state != AttemptState::kDeferred ||
+      poll_time_ - *read.watch_time < hedge_policy_.get_delay()) {
+    return;
+  }
+  const PartitionId partition = read.parameters.partition;
+  const ServerId server = read.attempts[0].server;
+  if (!selector_.is_cold(partition, server, now) || !selector_.has_warm_replica(partition, now))
+    return;
+  if (!selector_.has_remote_substitute(partition, server))
+    selector_.avoid_replica(partition, server, now);
+  if (hedge_policy_.take_token() && send_attempt(read_id, read, now)) ++metrics_.hedged_read_count;
 }
 
 bool ReadDispatcher::check_attempt(const Read& read, Attempt& attempt, MonotonicTime now) {

@@ -150,6 +150,9 @@ class ReadDispatcher {
   void schedule_check(MonotonicTime now);
   void check_reads();
   void check_read(std::uint64_t read_id, Read& read, MonotonicTime now);
+  // A long read is hedged only on a cold replica, which may scan a list that others have
+  // aggregated.
+  void hedge_cold_read(std::uint64_t read_id, Read& read, MonotonicTime now);
   // Returns whether the attempt is still expected to be answered soon.
   bool check_attempt(const Read& read, Attempt& attempt, MonotonicTime now);
   bool is_receiving_reply(ServerId server, MonotonicTime since) const;

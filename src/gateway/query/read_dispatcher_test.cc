@@ -177,6 +177,34 @@ TEST_F(ReadDispatcherTest, LongReadIsHedgedOnlyIfItsServerFallsSilent) {
   EXPECT_EQ(reply_count, 1);
 }
 
+TEST_F(ReadDispatcherTest, LongReadIsHedgedWhileOnlyItsReplicaIsCold) {
+  const auto report_outage = [&](std::span<const ServerId> servers) {
+    for (const ServerId server : servers)
+      cluster.health.impaired_replicas.push_back({PartitionId(0), server, ReplicaState::kDown});
+    cluster.run_for(2s);
+    cluster.health = {};
+    cluster.run_for(100ms);
+  };
+  cluster.replicas[kReplicas[0]] = {.delay = 100ms, .defers_reads = true};
+  report_outage(kReplicas);
+  run_reads(1, 30s);
+  EXPECT_EQ(metrics.hedged_read_count, 0);
+
+  max_latency = {};
+  report_outage(std::span(kReplicas).first(1));
+  run_reads(1000);
+  cluster.run_for(30s);
+  EXPECT_EQ(reply_count, 1001);
+  EXPECT_LT(max_latency, 10ms);
+  EXPECT_LT(metrics.hedged_read_count, 100);
+
+  run_reads(300);
+  cluster.run_for(1s);
+  const std::size_t substitute_count = get_read_count(1);
+  run_reads(1, 1s);
+  EXPECT_EQ(get_read_count(1), substitute_count);
+}
+
 TEST_F(ReadDispatcherTest, CancellationReachesTheServerOfALongRead) {
   cluster.replicas[kReplicas[0]] = {.delay = 1s, .defers_reads = true};
   const Result<std::uint64_t> read_id = start_read();

@@ -7,6 +7,10 @@ namespace epochgraph {
 namespace {
 
 constexpr Duration kTrialInterval = 100ms;
+// A replica that restarts sooner is small, and one that was paused so briefly is still warm.
+constexpr Duration kMinColdOutage = 1s;
+// The other replicas repeat their reads on it at least every 10 s, and two of those warm it.
+constexpr Duration kColdDuration = 30s;
 
 }  // namespace
 
@@ -43,16 +47,42 @@ void ReplicaSelector::set_placement(const Topology& topology) {
   }
 }
 
-void ReplicaSelector::set_impaired_replicas(std::span<const ImpairedReplica> replicas) {
+void ReplicaSelector::set_impaired_replicas(std::span<const ImpairedReplica> replicas,
+                                            MonotonicTime now) {
   for (auto& partition : partitions_) {
     for (Replica& replica : partition) replica.is_impaired = false;
   }
+  absl::flat_hash_set<const Replica*> unavailable_replicas;
   for (const ImpairedReplica& impaired : replicas) {
     if (impaired.partition.value >= partitions_.size()) continue;
     for (Replica& replica : partitions_[impaired.partition.value]) {
-      if (replica.server == impaired.server) replica.is_impaired = true;
+      if (replica.server != impaired.server) continue;
+      replica.is_impaired = true;
+      if (impaired.state == ReplicaState::kServing) continue;
+      unavailable_replicas.insert(&replica);
+      replica.outage_start_time = replica.outage_start_time.value_or(now);
     }
   }
+  for (auto& partition : partitions_) {
+    for (Replica& replica : partition) {
+      if (!replica.outage_start_time || unavailable_replicas.contains(&replica)) continue;
+      if (now - *replica.outage_start_time >= kMinColdOutage)
+        replica.cold_end_time = now + kColdDuration;
+      replica.outage_start_time.reset();
+    }
+  }
+}
+
+bool ReplicaSelector::is_cold(PartitionId partition, ServerId server, MonotonicTime now) const {
+  return std::ranges::any_of(partitions_[partition.value], [&](const Replica& replica) {
+    return replica.server == server && now < replica.cold_end_time;
+  });
+}
+
+bool ReplicaSelector::has_warm_replica(PartitionId partition, MonotonicTime now) const {
+  return std::ranges::any_of(partitions_[partition.value], [&](const Replica& replica) {
+    return !replica.is_impaired && now >= replica.cold_end_time;
+  });
 }
 
 std::optional<ServerId> ReplicaSelector::select_replica(

@@ -28,7 +28,7 @@ class ReplicaSelector {
       : own_server_(own_server), gateway_index_(gateway_index) {}
 
   void set_placement(const Topology& topology);
-  void set_impaired_replicas(std::span<const ImpairedReplica> replicas);
+  void set_impaired_replicas(std::span<const ImpairedReplica> replicas, MonotonicTime now);
 
   std::size_t get_replica_count(PartitionId partition) const {
     return partitions_[partition.value].size();
@@ -44,6 +44,11 @@ class ReplicaSelector {
   }
   // Whether `server` is in this site, and the partition's reads would otherwise go to another one.
   bool has_remote_substitute(PartitionId partition, ServerId server) const;
+
+  // Whether the replica has recently returned from an outage, so that it may lack the stored
+  // aggregates of the other replicas.
+  bool is_cold(PartitionId partition, ServerId server, MonotonicTime now) const;
+  bool has_warm_replica(PartitionId partition, MonotonicTime now) const;
 
   void avoid_replica(PartitionId partition, ServerId server, MonotonicTime now);
   void avoid_server(ServerId server, MonotonicTime now);
@@ -61,8 +66,10 @@ class ReplicaSelector {
  private:
   struct Replica {
     ServerId server;
-    bool is_impaired = false;  // According to the sequencers.
-    bool is_avoided = false;   // According to this gateway's own reads.
+    bool is_impaired = false;                        // According to the sequencers.
+    bool is_avoided = false;                         // According to this gateway's own reads.
+    std::optional<MonotonicTime> outage_start_time;  // While it is down or recovering.
+    MonotonicTime cold_end_time;
     MonotonicTime failure_time;
     MonotonicTime trial_time;
     std::uint64_t trial_request_id = 0;
