@@ -90,10 +90,27 @@ class EpochChooser {
     return entry;
   }
 
+  // Whether partitions are stalled, and none of them has an epoch within `limit_ms`.
+  bool are_stalled_partitions_beyond(std::int64_t limit_ms) const {
+    const std::vector<StalledPartition>& partitions = timeline_.get_health().stalled_partitions;
+    if (partitions.empty()) return false;
+    const std::optional<Epoch> epoch =
+        freshness_.find_oldest_epoch_within(limit_ms, constraints_.receive_time);
+    return epoch && *epoch > timeline_.get_closed_epoch() &&
+           std::ranges::all_of(partitions, [&](const StalledPartition& stalled) {
+             return stalled.newest_durable_epoch < *epoch;
+           });
+  }
+
   EpochChoice choose_within_bound(const TimelineEntry& oldest_entry, std::int64_t bound_ms) const {
     const std::optional<std::int64_t> age_ms = compute_age_ms(oldest_entry);
     // The last tenth of the bound is left for the time that the query takes.
-    for (const std::int64_t limit_ms : {bound_ms - bound_ms / 10, bound_ms}) {
+    const std::int64_t usual_limit_ms = bound_ms - bound_ms / 10;
+    // An old epoch is useful only while a stalled partition has it. A much newer one would prolong
+    // the sessions' wait for that partition's catch-up.
+    const std::int64_t first_limit_ms =
+        are_stalled_partitions_beyond(usual_limit_ms) ? bound_ms / 5 * 3 : usual_limit_ms;
+    for (const std::int64_t limit_ms : {first_limit_ms, usual_limit_ms, bound_ms}) {
       if (age_ms && *age_ms <= limit_ms) return make_choice(oldest_entry, *age_ms);
       if (!timeline_.is_closing_stalled(now_)) continue;
       const std::optional<Epoch> epoch =

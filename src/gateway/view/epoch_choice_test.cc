@@ -161,6 +161,21 @@ TEST_F(EpochChoiceTest, StallReadsTheOldestCommittedEpochWithinTheBound) {
   EXPECT_LE(choice.age_ms, 1800);
 }
 
+TEST_F(EpochChoiceTest, StallReadsANewerEpochOnceTheStalledPartitionsAreBeyondTheBound) {
+  commit_epochs(100, 5);
+  const auto report_stall = [&](std::uint64_t durable_epoch) {
+    const ClusterHealth health{
+        .stalled_partitions = {{PartitionId(0), Epoch(5)}, {PartitionId(1), Epoch(durable_epoch)}}};
+    ASSERT_TRUE(timeline.apply_update({.previous_epoch = Epoch(100), .health = health}, now));
+  };
+  report_stall(83);
+  EXPECT_EQ(choose({.max_staleness = 2s}).entry->epoch, Epoch(83));
+  report_stall(82);
+  EXPECT_EQ(choose({.max_staleness = 2s}).entry->epoch, Epoch(89));
+  EXPECT_EQ(choose({.max_staleness = 2s}, 85).entry->epoch, Epoch(89));
+  EXPECT_EQ(choose({.max_staleness = 2s}, 95).entry->epoch, Epoch(95));
+}
+
 TEST_F(EpochChoiceTest, HealthyClusterNeverReadsAnUnclosedEpoch) {
   commit_epochs(6, 5);
   EXPECT_EQ(choose({.max_staleness = 50ms}).outcome, EpochOutcome::kAwaitingFreshness);
