@@ -8,6 +8,7 @@
 #include "gateway/scorer/request_event_submitter.h"
 #include "gateway/scorer/statistics_collector.h"
 #include "gateway/shared_gateway_state.h"
+#include "gateway/status/catch_up_monitor.h"
 #include "gateway/status/gateway_directory.h"
 #include "gateway/status/link_monitor.h"
 #include "gateway/status/status_summary.h"
@@ -39,9 +40,10 @@ struct Gateway::Components {
                                         submitter,    dispatcher, metrics};
   StatisticsCollector statistics_collector{context, view, shared};
   StatusCollector collector{context, follower};
-  LinkMonitor link_monitor{context, view};
+  LinkMonitor link_monitor{context, settings, follower};
   SequencerDiscovery discovery{context, follower};
   GatewayDirectory directory;
+  CatchUpMonitor catch_up_monitor{context, view, directory};
   bool is_stopping = false;
   absl::AnyInvocable<void(std::vector<std::string>&)> problem_reporter;
 
@@ -277,7 +279,13 @@ Status Gateway::check_readiness() const {
   const Epoch epoch =
       timeline.is_closing_stalled(now) ? timeline.get_newest_epoch() : timeline.get_durable_epoch();
   const std::optional<std::int64_t> age_ms = get_freshness().find_epoch_age_ms(epoch, now);
-  if (age_ms && *age_ms <= components_->settings.max_ready_age_ms) return {};
+  if (age_ms && *age_ms <= components_->settings.max_ready_age_ms) {
+    if (components_->link_monitor.is_cut_off())
+      return make_error(ErrorCode::kUnavailable, "this gateway reaches no sequencer or gateway");
+    if (components_->catch_up_monitor.is_catching_up())
+      return make_error(ErrorCode::kUnavailable, "this server's replicas are catching up");
+    return {};
+  }
   const std::string problem = view.describe_problem();
   return make_error(ErrorCode::kUnavailable, "no epoch is within max_ready_age_ms ({}){}{}",
                     components_->settings.max_ready_age_ms, problem.empty() ? "" : ": ", problem);

@@ -53,6 +53,12 @@ GatewayDirectory::ReadinessMap GatewayDirectory::list_running_peers() const {
   return readiness;
 }
 
+bool GatewayDirectory::is_peer_ready(ServerId peer) const {
+  const auto entry = peers_.find(peer);
+  return entry != peers_.end() && entry->second.is_ready &&
+         context_.loop.get_time() - entry->second.receive_time < kAnnouncementLifetime;
+}
+
 BoltRoutes GatewayDirectory::list_bolt_routes() const {
   ReadinessMap readiness = list_running_peers();
   readiness[context_.server_id] = is_ready_();

@@ -25,6 +25,7 @@ class GatewayDirectory {
                    const FreshnessMonitor& freshness, absl::AnyInvocable<bool() const> is_ready);
 
   BoltRoutes list_bolt_routes() const;
+  bool is_peer_ready(ServerId peer) const;
 
  private:
   // Whether each gateway that is known to run is ready.

@@ -15,23 +15,28 @@ constexpr Duration kHandlerInterval = 1s;
 
 }  // namespace
 
-LinkMonitor::LinkMonitor(const ServerContext& context, ClusterView& view)
-    : context_(context), view_(view) {
+LinkMonitor::LinkMonitor(const ServerContext& context, const GatewaySettings& settings,
+                         ClusterFollower& follower)
+    : context_(context), silence_timeout_(settings.leader_timeout_ms * 1ms), follower_(follower) {
   context.messenger.register_handler<LinkStateRequest>([this](ServerId sender, LinkStateRequest) {
     context_.messenger.send_message(sender, LinkStateReply{is_lossy() || is_link_faulty()});
   });
   context.messenger.register_handler<LinkStateReply>([this](ServerId sender, LinkStateReply reply) {
     peers_[sender] = {reply.is_lossy, context_.loop.get_time()};
+    unanswered_request_time_.reset();
   });
-  view.add_listener([this] { check_link(); });
+  follower.get_view().add_listener([this] { check_link(); });
 }
 
 void LinkMonitor::check_link() {
   const MonotonicTime now = context_.loop.get_iteration_time();
-  if (now < suspicion_end_time_ && now >= next_request_time_) {
+  const bool are_sequencers_silent = follower_.compute_member_silence(now) >= silence_timeout_;
+  if ((are_sequencers_silent || now < suspicion_end_time_) && now >= next_request_time_) {
     next_request_time_ = now + kRequestInterval;
-    request_peer_states();
+    if (request_peer_states() && !unanswered_request_time_) unanswered_request_time_ = now;
   }
+  if (!are_sequencers_silent) unanswered_request_time_.reset();
+  is_cut_off_ = unanswered_request_time_ && now - *unanswered_request_time_ >= silence_timeout_;
   if (now < next_sample_time_) return;
   next_sample_time_ = now + kSampleInterval;
   loss_ = context_.messenger.get_network().sample_packet_loss();
@@ -59,9 +64,9 @@ bool LinkMonitor::are_other_gateways_healthy(MonotonicTime now) const {
   return balance > 0;
 }
 
-void LinkMonitor::request_peer_states() {
+bool LinkMonitor::request_peer_states() {
   std::vector<ServerId> gateways;
-  for (const ServerDescriptor& server : view_.get_topology().servers) {
+  for (const ServerDescriptor& server : follower_.get_topology().servers) {
     if (server.is_gateway && !server.is_draining && server.id != context_.server_id) {
       gateways.push_back(server.id);
     }
@@ -71,6 +76,7 @@ void LinkMonitor::request_peer_states() {
   for (std::size_t index = 0; index < count; ++index) {
     context_.messenger.send_message(gateways[index * gateways.size() / count], LinkStateRequest{});
   }
+  return count > 0;
 }
 
 }  // namespace epochgraph

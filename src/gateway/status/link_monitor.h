@@ -1,12 +1,13 @@
 // Decides whether this gateway's own link is faulty, so that its clients are better served
 // elsewhere. That takes packet loss to or from most peer hosts, and other gateways without it:
 // a fault of one peer or of the whole network must not remove every gateway from a load balancer.
+// A link that carries nothing shows as the silence of all sequencers and of the other gateways.
 // Threads: the event loop's.
 #pragma once
 
 #include <map>
 
-#include "gateway/view/cluster_view.h"
+#include "gateway/view/cluster_follower.h"
 #include "rpc/message_types.h"
 
 namespace epochgraph {
@@ -22,9 +23,11 @@ struct LinkStateReply {
 
 class LinkMonitor {
  public:
-  LinkMonitor(const ServerContext& context, ClusterView& view);
+  LinkMonitor(const ServerContext& context, const GatewaySettings& settings,
+              ClusterFollower& follower);
 
   bool is_link_faulty() const { return context_.loop.get_time() < fault_end_time_; }
+  bool is_cut_off() const { return is_cut_off_; }
   // `handler` runs about once a second while the link is faulty.
   void set_fault_handler(Task handler) { fault_handler_ = std::move(handler); }
 
@@ -37,10 +40,12 @@ class LinkMonitor {
   void check_link();
   bool is_lossy() const;
   bool are_other_gateways_healthy(MonotonicTime now) const;
-  void request_peer_states();
+  // Returns false if there is no other gateway.
+  bool request_peer_states();
 
   const ServerContext& context_;
-  const ClusterView& view_;
+  const Duration silence_timeout_;
+  const ClusterFollower& follower_;
   Task fault_handler_;
   PacketLoss loss_;
   std::map<ServerId, PeerState> peers_;
@@ -49,6 +54,9 @@ class LinkMonitor {
   MonotonicTime suspicion_end_time_;
   MonotonicTime next_handler_time_;
   MonotonicTime fault_end_time_;
+  // Of the first request since the last reply, while the sequencers are silent.
+  std::optional<MonotonicTime> unanswered_request_time_;
+  bool is_cut_off_ = false;
 };
 
 }  // namespace epochgraph

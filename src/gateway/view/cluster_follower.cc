@@ -87,7 +87,13 @@ void ClusterFollower::send_relayed_probes(const FreshnessProbe& probe, Monotonic
   }
 }
 
+Duration ClusterFollower::compute_member_silence(MonotonicTime now) const {
+  if (pending_probes_.empty()) return {};
+  return now - std::max(pending_probes_.front().send_time, member_reply_time_);
+}
+
 void ClusterFollower::handle_probe_reply(ServerId sender, const FreshnessReply& reply) {
+  member_reply_time_ = context_.loop.get_time();
   timeline_.advance_durable_epoch(reply.closed_epoch);
   probed_durable_epoch_ = std::max(probed_durable_epoch_, reply.closed_epoch);
   if (!reply.committed_epoch) return handle_leader_refusal(sender, reply.hint);

@@ -47,6 +47,9 @@ class ClusterFollower {
   // Increases whenever requests sent to the leader may have been lost.
   std::uint64_t get_leader_generation() const { return leader_generation_; }
 
+  // For how long probes have been pending without a reply from any member, leader or not.
+  Duration compute_member_silence(MonotonicTime now) const;
+
   // `sender` has said that it is not the leader.
   void handle_leader_refusal(ServerId sender, const LeaderHint& hint);
   // Also tries the sequencers of `topology`, which is newer than the timeline.
@@ -105,6 +108,7 @@ class ClusterFollower {
   std::uint64_t next_probe_id_;
   std::deque<Probe> pending_probes_;  // Ascending.
   bool is_probe_requested_ = false;
+  MonotonicTime member_reply_time_;
   // Confirmations of epochs that the feed has not delivered yet, ascending.
   std::deque<Confirmation> undelivered_confirmations_;
   std::optional<MonotonicTime> synchronized_time_;
