@@ -28,6 +28,7 @@ figures are those of the commits that they describe; [docs/](../docs) has the cu
 | [Aggregating a block column by column](design/vectorized-folds.md) | Fast scans and tile builds, no branch totals, one log of changes |
 | [Joined tiles](design/joined-tiles.md) | Where a checkout's CPU time goes; cheaper changes of stored aggregates |
 | [Replica warming](design/replica-warming.md) | Stored aggregates that are ready after a failover |
+| [Returning servers](design/returning-servers.md) | Readiness while cut off or catching up; cold replicas; the epoch during a stall |
 | [Windows on a hub](design/hub-windows.md) | Column sketches, sort bounds and batches for long lists |
 | [Scans and grouping](design/scans-and-grouping.md) | Prefilters; groups that finish in their partition; inline `OPTIONAL MATCH` |
 | [Query path](design/query-path.md) | What a query costs in the gateway |

@@ -68,8 +68,8 @@ A run of 780 s with 6,100 checkouts/s and 100,000 events/s had the faults. The c
 - With a site gone, every remaining replica must apply each epoch. Two of the remaining machines lost 3 to 4 cores, and ingestion was throttled; the producer fell up to 78 s behind. It also sent batches again after 7,634 stalls of 400 ms or less, which may have added to that.
 - All 60 replicas of the returned site served within 223 s.
 
-**Open.** The hedge delay is twice the 95th percentile over all local replicas, so one slow server of eight raises it: three gateways had 58, 214 and 349 ms, against a timeout of 200. A percentile for each server would hedge sooner.
-It was not built, because a substitute 30 ms away in each of three rounds is no faster than the slow server was.
+The hedge delay was twice the 95th percentile over all local replicas, so one slow server of eight raised it: three gateways had 58, 214 and 349 ms, against a timeout of 200.
+The delay [now ignores such a server](hedging.md#a-minority-of-slow-servers), although a substitute 30 ms away in each of three rounds is no faster than it was.
 
 ### Second attempt
 

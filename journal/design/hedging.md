@@ -72,3 +72,11 @@ cluster with 18 gateways; each cell is the median of the one-second p99s.
 On a slow gateway, noise made the latency-aware choice use up to 112 replicas instead of 60, which
 means more packets where they cost most. The earlier hedge repeated about 2% of the reads instead of 0.2%,
 for no gain at the client.
+
+## A minority of slow servers
+
+With [three sites](cluster-runs-0.3.0.md), one slow server of eight had more than 5% of the reads, and so set the percentile: the delay reached 349 ms against a timeout of 200.
+The estimate now leaves out a server whose mean latency is above 5 ms and three times the median server's. In the unit test, one to three servers of eight at 150 ms leave the delay at 8 ms instead of 300.
+
+A percentile for each server was rejected. With 60 peers each would get a sixtieth of the samples, and by calculation would need 12 s to fall from 20 to 5 ms.
+One of two peers is no minority, so there the delay still follows the slower one if it slows down gradually.
