@@ -71,36 +71,45 @@ std::string describe_value(element value) {
   return fmt::format("the float {}", value.get_double().value_unsafe());
 }
 
+// Returns null for an array or an object.
+Scalar read_scalar(element value) {
+  switch (value.type()) {
+    case simdjson::dom::element_type::STRING:
+      return Scalar::make_string(value.get_string().value_unsafe());
+    case simdjson::dom::element_type::INT64:
+      return Scalar::make_int(value.get_int64().value_unsafe());
+    case simdjson::dom::element_type::UINT64:
+    case simdjson::dom::element_type::DOUBLE:
+      return Scalar::make_float(value.get_double().value_unsafe());
+    case simdjson::dom::element_type::BOOL:
+      return Scalar::make_bool(value.get_bool().value_unsafe());
+    default:
+      return {};
+  }
+}
+
+bool is_timestamp_input(const Scalar& value, ScalarType type) {
+  return type == ScalarType::kTimestamp &&
+         (value.type == ScalarType::kInt || value.type == ScalarType::kString);
+}
+
+Result<TimestampMs> convert_to_timestamp(const Scalar& value) {
+  return value.type == ScalarType::kInt ? validate_timestamp_ms(value.bits)
+                                        : parse_timestamp(value.text);
+}
+
 // `name` and `owner` name the value in error messages.
-Scalar parse_scalar(element value, ScalarType type, std::string_view name, std::string_view owner) {
-  switch (type) {
-    case ScalarType::kInt:
-      if (value.is_int64()) return Scalar::make_int(value.get_int64().value_unsafe());
-      break;
-    case ScalarType::kFloat:
-      if (value.is_number()) return Scalar::make_float(value.get_double().value_unsafe());
-      break;
-    case ScalarType::kBool:
-      if (value.is_bool()) return Scalar::make_bool(value.get_bool().value_unsafe());
-      break;
-    case ScalarType::kString:
-      if (value.is_string()) return Scalar::make_string(value.get_string().value_unsafe());
-      break;
-    case ScalarType::kTimestamp:
-      if (value.is_int64() || value.is_string()) {
-        const Result<TimestampMs> timestamp =
-            value.is_string() ? parse_timestamp(value.get_string().value_unsafe())
-                              : validate_timestamp_ms(value.get_int64().value_unsafe());
-        if (timestamp) return Scalar::make_timestamp(*timestamp);
-        throw_error(kInvalid, "{} of {}: {}", quote_text(name), quote_text(owner),
-                    timestamp.get_error().message);
-      }
-      break;
-    case ScalarType::kNull:
-      throw_error(kInvalid, "{} declares no {}", quote_text(owner), quote_text(name));
+Scalar parse_scalar(element json, ScalarType type, std::string_view name, std::string_view owner) {
+  if (type == ScalarType::kNull)
+    throw_error(kInvalid, "{} declares no {}", quote_text(owner), quote_text(name));
+  Scalar value = read_scalar(json);
+  if (value.type == type || convert_event_value(value, type)) return value;
+  if (is_timestamp_input(value, type)) {
+    throw_error(kInvalid, "{} of {}: {}", quote_text(name), quote_text(owner),
+                convert_to_timestamp(value).get_error().message);
   }
   throw_error(kInvalid, "{} of {} has the type {}, but its value is {}", quote_text(name),
-              quote_text(owner), get_type_name(type), describe_value(value));
+              quote_text(owner), get_type_name(type), describe_value(json));
 }
 
 NodeReference parse_node(std::string_view label_name, element id, const Schema& schema) {
@@ -225,6 +234,13 @@ void parse_suppression(const EventFields& fields, Record& record) {
     record.properties.push_back({kSuppressionProperty, Scalar::make_int(*duration_ms)});
 }
 
+void encode_event(const Record& record, const Schema& schema, EventBatch& batch) {
+  const std::size_t offset = batch.records.size();
+  append_record(record, batch.records);
+  if (batch.records.size() - offset > kMinSizeLimit) check_value_sizes(record, schema);
+  ++batch.event_count;
+}
+
 void append_event(const EventFields& fields, const Schema& schema, EventBatch& batch,
                   FormerNameResolver* resolver = nullptr) {
   Record record;
@@ -242,19 +258,10 @@ void append_event(const EventFields& fields, const Schema& schema, EventBatch& b
     record.is_conditional = fields.get_typed_field<bool>(kIfExists, "true or false");
   }
   // Change-data-capture tools send the old values with a delete. They have no effect.
-  if (record.operation == Operation::kDeleteEdge || record.operation == Operation::kDeleteNode) {
-    record.properties.clear();
-  } else if (record.operation != Operation::kNoop && resolver == nullptr) {
-    check_new_ids(record, schema);
-    check_required_properties(record, schema);
-  }
+  if (!is_upsert(record.operation)) record.properties.clear();
   if (fields.has_field(kSuppressFor)) parse_suppression(fields, record);
-  const std::size_t offset = batch.records.size();
-  append_record(record, batch.records);
-  if (batch.records.size() - offset > kMinSizeLimit) {
-    check_value_sizes(record, schema);
-  }
-  ++batch.event_count;
+  resolver == nullptr ? append_event_record(record, schema, batch)
+                      : encode_event(record, schema, batch);
 }
 
 // The leader knows only the hash of the accepted record, and not the schema that made it.
@@ -293,6 +300,24 @@ void check_seq(const EventFields& fields, EventBatch& batch) {
 }
 
 }  // namespace
+
+bool convert_event_value(Scalar& value, ScalarType type) {
+  if (value.type == ScalarType::kInt && type == ScalarType::kFloat) {
+    value = Scalar::make_float(static_cast<double>(value.bits));
+  } else if (is_timestamp_input(value, type)) {
+    if (const Result<TimestampMs> timestamp = convert_to_timestamp(value))
+      value = Scalar::make_timestamp(*timestamp);
+  }
+  return value.type == type;
+}
+
+void append_event_record(const Record& record, const Schema& schema, EventBatch& batch) {
+  if (is_upsert(record.operation)) {
+    check_new_ids(record, schema);
+    check_required_properties(record, schema);
+  }
+  encode_event(record, schema, batch);
+}
 
 Result<EventBatch> parse_event_lines(std::string_view body, const Schema& schema,
                                      std::uint64_t accepted_seq) {

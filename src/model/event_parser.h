@@ -8,6 +8,7 @@
 
 #include "base/result.h"
 #include "model/event_hash.h"
+#include "model/record.h"
 #include "model/schema.h"
 
 namespace epochgraph {
@@ -31,5 +32,12 @@ Result<EventBatch> parse_event_message(std::string_view message, const Schema& s
 // Parses the array "events" of a query request. Fails with kInvalidEvent and the field "line",
 // which is the number of the event.
 Result<EventBatch> parse_request_events(std::string_view json, const Schema& schema);
+
+// The parser's rules for values, for a caller that has no JSON text. The first converts `value` to
+// `type` if an event may have it there, and otherwise returns false and leaves it unchanged.
+[[nodiscard]] bool convert_event_value(Scalar& value, ScalarType type);
+// `record` is that of a valid event, with other converted values and any subset of its properties.
+// Throws kInvalidEvent, after which `batch` is unusable.
+void append_event_record(const Record& record, const Schema& schema, EventBatch& batch);
 
 }  // namespace epochgraph

@@ -107,8 +107,7 @@ int set_bytes(Interface, void* self, avro_wrapped_buffer_t* buffer) {
 avro_value_iface_t& get_node_interface() {
   static avro_value_iface_t interface{
       .reset = [](Interface, void*) { return 0; },
-      .get_type = [](Interface,
-                     const void* self) { return avro_typeof(get_node(self).type->schema); },
+      .get_type = [](Interface, const void* self) { return get_node(self).type->kind; },
       .get_schema = [](Interface, const void* self) { return get_node(self).type->schema; },
       .set_boolean = set_number<int>,
       .give_bytes = set_bytes<0>,
@@ -171,18 +170,25 @@ Value convert_node(const Node& node, const MessageProjection& projection);
 Value convert_selected_fields(const Node& record, const MessageProjection& projection) {
   absl::InlinedVector<const Node*, 64> fields;
   for (const Node* child = record.first_child; child != nullptr; child = child->next_sibling)
-    fields.push_back(child);
-  return projection.build_selected_map(
-      [&](std::string_view name, const MessageProjection& field) -> std::optional<Value> {
-        const auto entry = record.type->field_indexes.find(name);
-        if (entry == record.type->field_indexes.end()) return std::nullopt;
-        return convert_node(*fields[entry->second], field);
-      });
+    fields.push_back(child->type->kind == AVRO_UNION ? child->first_child : child);
+  // The projection's fields are sorted too, so the next one usually matches.
+  const auto& indexes = record.type->field_indexes;
+  auto next_entry = indexes.begin();
+  return projection.build_selected_map([&](std::string_view name,
+                                           const MessageProjection& field) -> std::optional<Value> {
+    const auto is_match = [&] { return next_entry != indexes.end() && next_entry->first == name; };
+    if (!is_match()) {
+      next_entry = std::lower_bound(next_entry, indexes.end(), std::pair(name, std::size_t{0}));
+      if (!is_match()) return std::nullopt;
+    }
+    const Node& node = *fields[next_entry++->second];
+    return node.type->kind == AVRO_NULL ? Value() : convert_node(node, field);
+  });
 }
 
 Value convert_node(const Node& node, const MessageProjection& projection) {
   const AvroType& type = *node.type;
-  switch (avro_typeof(type.schema)) {
+  switch (type.kind) {
     case AVRO_BOOLEAN:
       return Value::make_bool(node.integer != 0);
     case AVRO_INT32:

@@ -68,7 +68,7 @@ const AvroType* AvroSchema::add_type(avro_schema_t schema, element json) {
     if (target == named_types_.end()) throw_error(kInvalid, "the Avro schema is malformed");
     return target->second;
   }
-  AvroType& type = types_.emplace_back(AvroType{schema});
+  AvroType& type = types_.emplace_back(AvroType{schema, avro_typeof(schema)});
   if (is_avro_named_type(schema)) named_types_[schema] = &type;
   read_logical_type(json, type);
   // The library's counts decide, since the two parsers resolve a repeated JSON key differently.
@@ -78,10 +78,11 @@ const AvroType* AvroSchema::add_type(avro_schema_t schema, element json) {
       if (avro_schema_record_field_get_index(schema, name) != index)
         throw_error(kInvalid, "the Avro schema repeats the field {}", name);
       type.names.emplace_back(name);
-      type.field_indexes.emplace(name, index);
+      type.field_indexes.emplace_back(name, index);
       type.children.push_back(add_type(avro_schema_record_field_get_by_index(schema, index),
                                        get_part(json["fields"].at(index)["type"])));
     }
+    std::ranges::sort(type.field_indexes);
   } else if (is_avro_union(schema)) {
     for (int index = 0; std::cmp_less(index, avro_schema_union_size(schema)); ++index)
       type.children.push_back(

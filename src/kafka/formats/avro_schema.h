@@ -1,7 +1,6 @@
 // An Avro schema of libavro, with the logical types that the library discards.
 #pragma once
 
-#include <absl/container/flat_hash_map.h>
 #include <avro.h>
 #include <simdjson.h>
 
@@ -15,10 +14,12 @@ namespace epochgraph {
 
 struct AvroType {
   avro_schema_t schema = nullptr;  // No link.
+  avro_type_t kind = AVRO_NULL;
   // The fields of a record, the branches of a union, or the members of an array or a map.
   std::vector<const AvroType*> children;
   std::vector<std::string_view> names;  // Of a record's fields, or an enum's symbols.
-  absl::flat_hash_map<std::string_view, std::size_t> field_indexes;  // Of a record.
+  // Of a record, sorted.
+  std::vector<std::pair<std::string_view, std::size_t>> field_indexes;
   const TemporalEncoding* temporal_encoding = nullptr;
   std::optional<std::int64_t> decimal_scale;
   bool is_variable_scale_decimal = false;

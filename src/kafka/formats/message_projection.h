@@ -34,7 +34,7 @@ class MessageProjection {
       std::optional<Value> value = convert_field(std::string_view(field.name_), field);
       if (!value) continue;
       check_value_size(byte_count += value->get_byte_size());
-      entries.push_back({field.name_, *std::move(value)});
+      entries.emplace_back(field.name_, *std::move(value));
     }
     return Value::make_map(std::move(entries));
   }

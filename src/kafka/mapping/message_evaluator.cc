@@ -1,6 +1,7 @@
 #include "kafka/mapping/message_evaluator.h"
 
 #include "cypher/functions/function_tables.h"
+#include "kafka/formats/logical_types.h"
 #include "query/planner/expression_planner.h"
 
 namespace epochgraph {
@@ -12,7 +13,18 @@ constexpr std::int64_t kMaxExpressionSteps = 100'000;
 constexpr std::int64_t kMaxMigratedExpressionSteps = 16 * kMaxExpressionSteps;
 constexpr ValueLimits kValueLimits{.max_bytes = std::size_t{16} << 20};
 
-// The field names, innermost first, if `expression` is `value.FIELD... = 'TEXT'`. Otherwise empty.
+// The field names, if `expression` is `value.FIELD...`. Otherwise empty.
+std::vector<std::string> find_value_path(const Expression& expression) {
+  std::vector<std::string> path;
+  const Expression* subject = &expression;
+  for (; subject->kind == ExpressionKind::kProperty; subject = &subject->operands.front())
+    path.insert(path.begin(), subject->name);
+  if (subject->kind != ExpressionKind::kVariable || subject->variable.value != kValueVariable)
+    return {};
+  return path;
+}
+
+// The field names, if `expression` is `value.FIELD... = 'TEXT'`. Otherwise empty.
 std::vector<std::string> find_discriminator_path(const Expression& expression) {
   if (expression.kind != ExpressionKind::kBinary ||
       expression.binary_operator != BinaryOperator::kEqual ||
@@ -20,13 +32,15 @@ std::vector<std::string> find_discriminator_path(const Expression& expression) {
       !expression.operands[1].literal.is_string()) {
     return {};
   }
-  std::vector<std::string> path;
-  const Expression* subject = &expression.operands.front();
-  for (; subject->kind == ExpressionKind::kProperty; subject = &subject->operands.front())
-    path.push_back(subject->name);
-  if (subject->kind != ExpressionKind::kVariable || subject->variable.value != kValueVariable)
-    return {};
-  return path;
+  return find_value_path(expression.operands[0]);
+}
+
+// Returns nullptr if the path is empty, or only the evaluator can judge it.
+const Value* find_plain_field(const Value& root, std::span<const std::string> path) {
+  const Value* field = path.empty() ? nullptr : &root;
+  for (const std::string& name : path)
+    field = field != nullptr && field->is_map() ? field->find_entry(name) : nullptr;
+  return field == nullptr || is_unchanged_value_placeholder(*field) ? nullptr : field;
 }
 
 }  // namespace
@@ -56,16 +70,18 @@ MappingExpression MessageEvaluator::compile_text(std::string_view text, TypeSet 
   }
   select_fields(bound.expression);
   MappingExpression compiled{compile_bound_expression(bound, checks_time_units),
+                             find_value_path(bound.expression),
                              is_call_of(bound.expression, kOptionalFunction)};
   const std::vector<std::string> path = find_discriminator_path(bound.expression);
   if (path.empty()) return compiled;
-  const auto existing = std::ranges::find(discriminators_, path, &Discriminator::path);
+  const auto existing = std::ranges::find(
+      discriminators_, path, [](const Discriminator& other) { return other.field.path; });
   compiled.discriminator_index = existing - discriminators_.begin();
   compiled.expected_text = bound.expression.operands[1].literal.get_string();
   if (existing == discriminators_.end()) {
     discriminators_.push_back(
-        {path,
-         compile_bound_expression({bound.query, bound.expression.operands[0]}, checks_time_units)});
+        {{compile_bound_expression({bound.query, bound.expression.operands[0]}, checks_time_units),
+          path}});
   }
   return compiled;
 }
@@ -159,10 +175,11 @@ void MessageEvaluator::load_message(const SourceMessage& message) {
 Value MessageEvaluator::evaluate_expression(const MappingExpression& expression) {
   if (expression.discriminator_index) {
     Discriminator& discriminator = discriminators_[*expression.discriminator_index];
-    if (!discriminator.value) discriminator.value = evaluate_plan(discriminator.plan);
+    if (!discriminator.value) discriminator.value = evaluate_expression(discriminator.field);
     if (discriminator.value->is_string())
       return Value::make_bool(discriminator.value->get_string() == expression.expected_text);
   }
+  if (const Value* field = find_plain_field(frame_[kValueVariable], expression.path)) return *field;
   return evaluate_plan(expression.plan);
 }
 

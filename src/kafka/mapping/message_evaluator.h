@@ -12,6 +12,7 @@ namespace epochgraph {
 
 struct MappingExpression {
   PlanExpression plan;
+  std::vector<std::string> path;  // Not empty if the whole expression is `value.FIELD...`.
   bool is_optional_read = false;  // The whole expression is a call of optional().
   // Set if the expression is `PATH = 'expected_text'`.
   std::optional<std::size_t> discriminator_index;
@@ -32,8 +33,7 @@ class MessageEvaluator : private SubqueryResolver {
  private:
   // A field that selects among the entries, and is read once for each message.
   struct Discriminator {
-    std::vector<std::string> path;
-    PlanExpression plan;
+    MappingExpression field;
     std::optional<Value> value;  // In the loaded message.
   };
 

@@ -1,5 +1,7 @@
 #include "kafka/mapping/message_mapper.h"
 
+#include <cmath>
+
 #include "cypher/value/value_json.h"
 #include "kafka/mapping/mapping_migration.h"
 #include "kafka/mapping/message_evaluator.h"
@@ -20,6 +22,10 @@ struct MappedField {
   std::string preceding_json;                 // The event's text since the previous expression.
   Value placeholder;              // A value of its type, with which the entry is validated.
   bool checks_time_unit = false;  // Of an integer.
+  ScalarType type = ScalarType::kNull;
+  // The value's target in a record. Both are absent for an old value in a delete.
+  Scalar& (*get_id)(Record&) = nullptr;
+  std::optional<PropertyId> property;
 };
 
 struct MappingEntry {
@@ -27,6 +33,7 @@ struct MappingEntry {
   std::optional<MappedExpression> condition;
   std::vector<MappedField> fields;
   std::string trailing_json;
+  Record record;  // Of the event, without the values of `fields`.
 };
 
 namespace {
@@ -36,6 +43,8 @@ constexpr ErrorCode kInvalid = ErrorCode::kInvalidRequest;
 constexpr std::size_t kMaxMappingBytes = 128 << 10;
 constexpr std::size_t kMaxEntryCount = 256;
 constexpr std::size_t kMaxEventBytes = std::size_t{16} << 20;  // Of one message, as JSON.
+// An event with fewer bytes of strings needs no JSON text, and does not count toward that limit.
+constexpr std::size_t kMaxDirectStringBytes = 4 << 10;
 
 template <typename Function>
 auto prefix_errors(std::string_view prefix, const Function& function) {
@@ -76,6 +85,27 @@ EventBatch build_event(const MappingEntry& entry, const Schema& schema, std::siz
   });
 }
 
+// Returns nothing unless the event parser would accept the JSON of `value` for `type`, as the
+// result.
+std::optional<Scalar> convert_to_event_value(const Value& value, ScalarType type) {
+  Scalar scalar;
+  if (value.is_null()) return scalar;
+  if (value.is_string() && simdjson::validate_utf8(value.get_string())) {
+    scalar = Scalar::make_string(value.get_string());
+  } else if (value.is_int()) {
+    scalar = Scalar::make_int(value.get_int());
+  } else if (value.is_bool()) {
+    scalar = Scalar::make_bool(value.get_bool());
+  } else if (value.is_float() && std::isfinite(value.get_float())) {
+    scalar = Scalar::make_float(value.get_float());
+  } else if (value.is_datetime() && value.get_datetime() >= kMinTimestampMs &&
+             value.get_datetime() <= kMaxTimestampMs) {
+    scalar = Scalar::make_timestamp(value.get_datetime());
+  }
+  if (scalar.type == type || convert_event_value(scalar, type)) return scalar;
+  return std::nullopt;
+}
+
 // Knows only where an event has ids and properties. It copies the rest for the event parser.
 class EntryCompiler {
  public:
@@ -91,8 +121,18 @@ class EntryCompiler {
       entry_.condition = compile_expression(value, path, ValueType::kBool, !is_legacy_);
     });
     entry_.trailing_json = text_;
-    build_event(entry_, schema_, kMaxEventBytes, text_,
-                [](const MappedField& field) { return field.placeholder; });
+    const EventBatch event =
+        build_event(entry_, schema_, kMaxEventBytes, text_,
+                    [](const MappedField& field) { return field.placeholder; });
+    Record& record = entry_.record;
+    const bool is_decoded = decode_record(ByteReader(event.records).read_string(), record);
+    GRAPH_CHECK(is_decoded, "the event parser wrote a malformed record for {}", entry_.path);
+    record.node.id = record.target.id = record.edge_id = {};
+    if (is_upsert(record.operation)) {
+      record.properties.clear();
+    } else {
+      for (MappedField& field : entry_.fields) field.property.reset();
+    }
     return std::move(entry_);
   }
 
@@ -112,7 +152,9 @@ class EntryCompiler {
                            const std::string& path) {
     writer_.write_key(name);
     if (name == "id") {
-      add_id(event, value, path);
+      add_id(event, value, path, [](Record& record) -> Scalar& {
+        return record.is_edge_operation() ? record.edge_id : record.node.id;
+      });
     } else if (name == "props") {
       visit_object(value, path, [&](std::string_view key, element text, const auto& key_path) {
         add_property(event, key, text, key_path);
@@ -120,8 +162,13 @@ class EntryCompiler {
     } else if (name == "from" || name == "to") {
       visit_object(value, path, [&](std::string_view key, element text, const auto& key_path) {
         writer_.write_key(key);
-        if (key == "id") return add_id(value, text, key_path);
-        writer_.write_raw(simdjson::minify(text));
+        if (key != "id") {
+          writer_.write_raw(simdjson::minify(text));
+        } else if (name == "from") {
+          add_id(value, text, key_path, [](Record& record) -> Scalar& { return record.node.id; });
+        } else {
+          add_id(value, text, key_path, [](Record& record) -> Scalar& { return record.target.id; });
+        }
       });
     } else {
       writer_.write_raw(simdjson::minify(value));
@@ -144,22 +191,26 @@ class EntryCompiler {
   void add_property(element event, std::string_view name, element json, std::string path) {
     // The event parser reports a name that is not in the schema.
     const PropertyDefinition* definition = nullptr;
+    std::optional<PropertyId> id;
     bool is_ttl_property = false;
     if (const auto label = schema_.find_label(get_text_field(event, "label"))) {
       const auto& properties = schema_.get_label(*label).properties;
-      if (const auto id = find_property(properties, name)) definition = &properties[id->value];
+      id = find_property(properties, name);
+      if (id) definition = &properties[id->value];
     } else if (const auto type_id = schema_.find_edge_type(get_text_field(event, "type"))) {
       const EdgeTypeDefinition& type = schema_.get_edge_type(*type_id);
-      if (const auto id = find_property(type.properties, name)) {
+      id = find_property(type.properties, name);
+      if (id) {
         definition = &type.properties[id->value];
         is_ttl_property = type.ttl && type.ttl->property == *id;
       }
     }
     // A legacy mapping may correctly store a date in early 1970, but not an edge that has expired.
     const bool checks_time_units = !is_legacy_ || is_ttl_property;
-    MappedField field{.preceding_json = std::exchange(text_, {})};
+    MappedField field{.preceding_json = std::exchange(text_, {}), .property = id};
     JsonWriter(field.property_key).write_key(name);
-    if (definition != nullptr) field.placeholder = Value::from_scalar({definition->type, 0, ""});
+    if (definition != nullptr) field.type = definition->type;
+    field.placeholder = Value::from_scalar({field.type, 0, ""});
     field.checks_time_unit = checks_time_units && field.placeholder.is_datetime();
     if (json.is_object()) {
       static constexpr JsonFields<2>::Names kNames = {"when", "value"};
@@ -180,7 +231,7 @@ class EntryCompiler {
     entry_.fields.push_back(std::move(field));
   }
 
-  void add_id(element owner, element json, const std::string& path) {
+  void add_id(element owner, element json, const std::string& path, Scalar& (*get_id)(Record&)) {
     ScalarType type = ScalarType::kInt;
     if (const auto label = schema_.find_label(get_text_field(owner, "label"))) {
       type = schema_.get_label(*label).id_type;
@@ -193,7 +244,9 @@ class EntryCompiler {
     entry_.fields.push_back(
         {.value = compile_expression(json, path, placeholder.get_type(), !is_legacy_),
          .preceding_json = std::exchange(text_, {}),
-         .placeholder = placeholder});
+         .placeholder = placeholder,
+         .type = type,
+         .get_id = get_id});
   }
 
   MessageEvaluator& evaluator_;
@@ -257,9 +310,25 @@ std::optional<Value> MessageMapper::evaluate_field(const MappedField& field) {
   }
 }
 
+bool MessageMapper::fill_record(const MappingEntry& entry, Record& record) {
+  values_.clear();
+  values_.reserve(entry.fields.size());  // A short string is inside its Value.
+  std::size_t string_bytes = 0;
+  for (const MappedField& field : entry.fields) {
+    const std::optional<Value>& value = values_.emplace_back(evaluate_field(field));
+    if (!value) continue;
+    const std::optional<Scalar> scalar = convert_to_event_value(*value, field.type);
+    if (value->is_string()) string_bytes += value->get_string().size();
+    if (!scalar || string_bytes > kMaxDirectStringBytes) return false;
+    if (field.get_id != nullptr) field.get_id(record) = *scalar;
+    if (field.property) record.properties.push_back({*field.property, *scalar});
+  }
+  std::ranges::sort(record.properties, {}, &PropertyUpdate::property);
+  return true;
+}
+
 Result<EventBatch> MessageMapper::map_message(const SourceMessage& message, const Schema& schema,
                                               JsonWriter* event_writer) {
-  const auto compute_value = [&](const MappedField& field) { return evaluate_field(field); };
   return catch_error([&] {
     evaluator_->load_message(message);
     EventBatch batch;
@@ -268,10 +337,20 @@ Result<EventBatch> MessageMapper::map_message(const SourceMessage& message, cons
     for (const MappingEntry& entry : entries_) {
       if (!test_condition(entry.condition)) continue;
       matched_entries_.push_back(&entry - entries_.data());
-      batch.records +=
-          build_event(entry, schema, remaining_bytes, event_json_, compute_value).records;
-      ++batch.event_count;
-      remaining_bytes -= event_json_.size();
+      const auto compute_value = [&](const MappedField& field) {
+        const std::size_t index = &field - entry.fields.data();
+        return index < values_.size() ? values_[index] : evaluate_field(field);
+      };
+      if (Record record = entry.record; fill_record(entry, record)) {
+        prefix_errors(entry.path, [&] { append_event_record(record, schema, batch); });
+        if (event_writer != nullptr)
+          build_event(entry, schema, SIZE_MAX, event_json_, compute_value);
+      } else {
+        batch.records +=
+            build_event(entry, schema, remaining_bytes, event_json_, compute_value).records;
+        ++batch.event_count;
+        remaining_bytes -= event_json_.size();
+      }
       if (event_writer != nullptr) event_writer->write_raw(event_json_);
     }
     return batch;

@@ -1,5 +1,6 @@
 // A source's mapping from any JSON message to events. Each entry is the JSON text of an event with
-// expressions in place of its ids and property values. The event parser validates the result.
+// expressions in place of its ids and property values. The event parser validates that text, or
+// its record if the values are plain, which saves writing and parsing the text for each message.
 // Threads: one; it is created, used and destroyed there.
 #pragma once
 
@@ -47,11 +48,15 @@ class MessageMapper {
   bool test_condition(const std::optional<MappedExpression>& condition);
   // Returns nothing for a property that the message leaves unchanged.
   std::optional<Value> evaluate_field(const MappedField& field);
+  // Evaluates the fields into `values_`, and sets them in `record`, which is a copy of the entry's.
+  // Returns false at the first value that needs the event's JSON text.
+  bool fill_record(const MappingEntry& entry, Record& record);
 
   std::unique_ptr<MessageEvaluator> evaluator_;
   std::vector<MappingEntry> entries_;
   std::vector<std::size_t> matched_entries_;
-  std::string event_json_;  // Keeps its capacity between events.
+  std::vector<std::optional<Value>> values_;  // Of the current entry's first fields.
+  std::string event_json_;                    // Keeps its capacity between events.
 };
 
 }  // namespace epochgraph

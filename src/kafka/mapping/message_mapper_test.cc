@@ -136,6 +136,46 @@ TEST_F(MessageMapperTest, RequiredPropertiesAreCheckedForEachMessage) {
   EXPECT_THAT(map_value(false, R"({"v": 7})"), HasSubstr("must carry its ttl property"));
 }
 
+TEST_F(MessageMapperTest, RecordEqualsThatOfTheEventText) {
+  auto catalog = std::make_shared<Catalog>();
+  catalog->schema = *parse_schema_json(R"({"nodes": {"A": {"id": "int"}, "B": {"id": "string"}},
+      "edges": {"E": {"endpoints": [["A", "B"]], "id": "string", "props": {"a": "int",
+      "b": "float", "c": "bool", "d": "string", "e": "timestamp", "z": "int"}}}})");
+  const std::string long_text = fmt::format("\"{}\"", std::string(5000, 'x'));
+  // The expression, the message and the value's JSON in an event.
+  std::vector<std::array<std::string, 3>> cases{
+      {"date(value.v)", R"("2027-01-06")", R"("2027-01-06")"},
+      {"datetime(value.v)", R"("1970-01-02T01:00+01:00")", R"("1970-01-02T00:00:00.000Z")"},
+      {"value.v / 0.0", "0", R"("NaN")"}};
+  for (const char* json :
+       {"null", "0", "1800000000000", "9007199254740993", "2.0", "-0.0", "true", R"("")",
+        R"("a\"\u0000")", R"("2027-01-06T09:30Z")", "[1]", "{}", long_text.c_str()})
+    cases.push_back({"value.v", json, json});
+  std::size_t valid_count = 0;
+  for (const std::string operation : {"upsert_edge", "delete_edge"}) {
+    for (const std::string property : {"a", "b", "c", "d", "e"}) {
+      const auto format_event = [&](std::string_view text_id, std::string_view value) {
+        return fmt::format(R"({{"op":"{}","props":{{"z":1,"{}":{}}},"type":"E","id":{},)"
+                           R"("to":{{"label":"B","id":{}}},"from":{{"label":"A","id":7}}}})",
+                           operation, property, value, text_id, text_id);
+      };
+      for (const auto& [expression, message, json] : cases) {
+        SCOPED_TRACE(fmt::format("{} {} {:.40}", operation, property, json));
+        const auto mapper = *MessageMapper::compile_mapping(
+            "[" + format_event(R"("key")", '"' + expression + '"') + "]", catalog);
+        const auto actual = mapper->map_message({"k", R"({"v":)" + message + "}"}, catalog->schema);
+        const auto expected = parse_event_message(format_event(R"("k")", json), catalog->schema);
+        ASSERT_EQ(actual.is_ok(), expected.is_ok());
+        if (!expected) continue;
+        EXPECT_EQ(actual->records, expected->records);
+        EXPECT_EQ(actual->event_count, 1);
+        ++valid_count;
+      }
+    }
+  }
+  EXPECT_EQ(valid_count, 50);
+}
+
 TEST_F(MessageMapperTest, EnforcesLimits) {
   const auto repeat_entry = [](std::string_view entry, std::size_t count) {
     return fmt::format("{}", fmt::join(std::vector(count, entry), ","));

@@ -1,5 +1,7 @@
 #include "kafka/reader/converter_pool.h"
 
+#include <pthread.h>
+
 #include <system_error>
 
 #include "io/thread_scheduling.h"
@@ -10,8 +12,8 @@ namespace {
 // A chunk holds thousands of messages, whose events may be much larger.
 constexpr std::size_t kMaxExtraResultBytes = 256;
 constexpr std::size_t kBlockEntryCount = 64;
-// A shorter chunk takes about as long as waking the threads.
-constexpr std::size_t kMinEntryCount = 4 * kBlockEntryCount;
+// Fewer entries take about as long as waking a thread for them.
+constexpr std::size_t kEntriesPerThread = 3 * kBlockEntryCount;
 
 std::optional<ConvertedMessage> convert_entry(const TopicEntry& entry,
                                               MessageConverter& converter) {
@@ -29,28 +31,30 @@ std::vector<std::optional<ConvertedMessage>> ConverterPool::convert_entries(
     std::span<const TopicEntry> entries, const CatalogPtr& catalog,
     MessageConverter& own_converter) {
   std::vector<std::optional<ConvertedMessage>> results(entries.size());
-  if (entries.size() < kMinEntryCount || thread_count_ == 0) return results;
-  start_threads();
+  const std::size_t thread_count = std::min(thread_count_, entries.size() / kEntriesPerThread);
+  if (thread_count == 0) return results;
+  start_threads(thread_count);
   std::unique_lock lock(mutex_);
   unclaimed_entries_ = entries;
   unclaimed_results_ = results;
   catalog_ = catalog;
-  work_condition_.notify_all();
+  for (std::size_t index = 0; index < thread_count; ++index) work_condition_.notify_one();
   convert_blocks(own_converter, lock);
   completion_condition_.wait(lock, [&] { return active_block_count_ == 0; });
   return results;
 }
 
-void ConverterPool::start_threads() {
+void ConverterPool::start_threads(std::size_t thread_count) {
   const auto run_thread = [this](const std::stop_token& stop_token) {
     request_batch_scheduling();
+    pthread_setname_np(pthread_self(), "kafka-mapper");
     MessageConverter converter(definition_, registry_);
     std::unique_lock lock(mutex_);
     while (work_condition_.wait(lock, stop_token, [&] { return !unclaimed_entries_.empty(); }))
       convert_blocks(converter, lock);
   };
   try {
-    while (threads_.size() < thread_count_) threads_.emplace_back(run_thread);
+    while (threads_.size() < thread_count) threads_.emplace_back(run_thread);
   } catch (const std::system_error&) {
     // The process is at a limit of threads or memory. The started threads share the work.
     return;

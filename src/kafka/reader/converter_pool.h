@@ -1,6 +1,6 @@
 // Converts a chunk of messages on several threads, since one thread cannot evaluate a mapping at
 // the peak rate. The reader still adds the messages in their order, and judges the invalid ones.
-// Threads: the reader's. The pool starts its own when it first gets a long chunk.
+// Threads: the reader's. The pool starts its own when a chunk is long enough for them.
 #pragma once
 
 #include <condition_variable>
@@ -36,7 +36,7 @@ class ConverterPool {
                                                                MessageConverter& own_converter);
 
  private:
-  void start_threads();
+  void start_threads(std::size_t thread_count);
   void convert_blocks(MessageConverter& converter, std::unique_lock<std::mutex>& lock);
 
   const SourceDefinition& definition_;

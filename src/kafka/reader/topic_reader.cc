@@ -18,7 +18,7 @@ constexpr std::size_t kMaxChunkBytes = std::size_t{1} << 20;
 constexpr std::size_t kMaxChunkMessages = 4096;
 // Every partition of the graph applies each of them, all in one epoch.
 constexpr std::uint64_t kFullBatchNodeDeleteCount = 4096;
-constexpr std::size_t kMaxPoolThreadCount = 3;
+constexpr std::size_t kMaxPoolThreadCount = 7;
 
 // Without a mapping, the reader's thread suffices. A halted source converts only one message.
 std::size_t count_pool_threads(const SourceState& source) {
