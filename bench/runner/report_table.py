@@ -111,6 +111,7 @@ def format_details(report):
         "Cores used": f"{format_pairs(report['cpu_cores'])}; servers {get('server_cpu_cores')}; "
         f"whole machine {get('machine_cpu_cores')}, of which stolen {get('stolen_cpu_cores')}",
         "Busiest process": format_pairs(report["busiest_process_cpu_cores"]),
+        "Busiest thread": format_pairs(report["busiest_thread_cpu_cores"]),
         "Server CPU": f"{get('cpu_us_per_query')} us per query, {get('cpu_us_per_event')} us per "
         f"event, {get('idle_cpu_cores')} cores when idle",
         "Bytes per edge": f"{get('loading_bytes_per_edge')} when the load ends, "

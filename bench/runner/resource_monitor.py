@@ -1,6 +1,7 @@
 """CPU time and resident memory of local processes, from /proc."""
 
 import collections
+import contextlib
 import os
 import threading
 import time
@@ -33,6 +34,17 @@ def read_cluster_usage(cluster, driver_pid=None):
     return {pid: usage for pid, role in roles.items() if (usage := read_usage(pid, role))}
 
 
+def read_thread_cpu_seconds(usages: dict) -> dict[tuple[str, str], float]:
+    """Returns the CPU time by role and thread id, for the processes of read_cluster_usage."""
+    cpu_seconds = {}
+    for pid, usage in usages.items():
+        with contextlib.suppress(FileNotFoundError, ProcessLookupError):
+            for thread_id in os.listdir(f"/proc/{pid}/task"):
+                if thread_usage := read_usage(f"{pid}/task/{thread_id}", usage.role):
+                    cpu_seconds[usage.role, thread_id] = thread_usage.cpu_seconds
+    return cpu_seconds
+
+
 def sum_resident_bytes(usages):
     """Returns resident bytes by role. File-backed pages, which hold the program, count once."""
     private_bytes, shared_bytes = collections.Counter(), collections.Counter()
@@ -60,11 +72,22 @@ class ResourceMonitor(threading.Thread):
         self.stop_event = stop_event or threading.Event()
         self.samples = []
         self.cpu_seconds = collections.Counter()  # By (role, pid).
+        self.busiest_thread_cores = collections.Counter()  # By role.
 
     def run(self):
         # A sample of 180 processes takes milliseconds, for which no server may wait.
         os.sched_setscheduler(0, os.SCHED_IDLE, os.sched_param(0))
-        start_time = previous_time = time.monotonic()
+        start_time = time.monotonic()
+        start_seconds = read_thread_cpu_seconds(read_cluster_usage(self.cluster, self.driver_pid))
+        self.take_samples(start_time)
+        end_seconds = read_thread_cpu_seconds(read_cluster_usage(self.cluster, self.driver_pid))
+        duration = time.monotonic() - start_time
+        for (role, thread_id), cpu_seconds in end_seconds.items():
+            cores = (cpu_seconds - start_seconds.get((role, thread_id), 0)) / duration
+            self.busiest_thread_cores[role] = max(self.busiest_thread_cores[role], cores)
+
+    def take_samples(self, start_time: float) -> None:
+        previous_time = time.monotonic()
         previous_usages = read_cluster_usage(self.cluster, self.driver_pid)
         previous_machine_seconds = read_machine_cpu_seconds()
         for second in range(self.second_count):
@@ -72,7 +95,7 @@ class ResourceMonitor(threading.Thread):
                 return
             now, machine_seconds = time.monotonic(), read_machine_cpu_seconds()
             usages = read_cluster_usage(self.cluster, self.driver_pid)
-            cores = collections.Counter()
+            cores: dict[str, float] = collections.defaultdict(float)
             for pid, usage in usages.items():
                 previous = previous_usages.get(pid)
                 cpu_seconds = usage.cpu_seconds - (previous.cpu_seconds if previous else 0)
@@ -101,4 +124,5 @@ class ResourceMonitor(threading.Thread):
             "stolen_cpu_cores": stolen_cores / sample_count,
             "cpu_cores": dict(cores),
             "busiest_process_cpu_cores": dict(busiest_cores),
+            "busiest_thread_cpu_cores": dict(self.busiest_thread_cores),
         }
