@@ -58,17 +58,24 @@ struct ParquetRows {
   std::uint64_t row_count = 0;
 };
 
-ParquetReaderHandle* parquet_open_reader(const ParquetHost* host, std::uint64_t file_size);
+// Each column is read ahead by `window_bytes`.
+ParquetReaderHandle* parquet_open_reader(const ParquetHost* host, std::uint64_t file_size,
+                                         std::size_t window_bytes);
 // Returns -1 if `index` is past the last row group.
 std::int64_t parquet_get_group_row_count(const ParquetReaderHandle* reader, std::size_t index);
+// The decompressed size of one page of every column. Returns the maximum if a header is damaged.
+std::uint64_t parquet_estimate_page_bytes(const ParquetReaderHandle* reader,
+                                          std::size_t group_index);
 // Returns false if `index` is past the last column.
 bool parquet_get_column(const ParquetReaderHandle* reader, std::size_t index,
                         ParquetInputColumn* column);
 // Before the first read. Rows have only the selected columns, in the file's order.
 void parquet_select_column(ParquetReaderHandle* reader, std::size_t index);
-void parquet_select_groups(ParquetReaderHandle* reader, std::size_t begin_index,
-                           std::size_t end_index);
-// Reads rows until they have `min_bytes` or those groups end. They are valid until the next call.
+// The indexes count from 0 through the whole file.
+void parquet_select_rows(ParquetReaderHandle* reader, std::uint64_t begin_index,
+                         std::uint64_t end_index);
+// Reads rows until they have `min_bytes` or the selected ones end. They are valid until the next
+// call.
 bool parquet_read_rows(ParquetReaderHandle* reader, std::size_t min_bytes, ParquetRows* rows);
 void parquet_free_reader(ParquetReaderHandle* reader);
 

@@ -1,6 +1,7 @@
 #include "tools/parquet/parquet_file.h"
 
 #include "base/text.h"
+#include "tools/location.h"
 
 namespace epochgraph {
 namespace {
@@ -10,6 +11,12 @@ constexpr std::string_view kMagics[] = {"PAR1", "PARE"};
 
 // An import's blocks end with their segment, so a change makes an interrupted import start over.
 constexpr std::uint64_t kMinSegmentRowCount = 100'000;
+constexpr std::uint64_t kMaxSegmentRowCount = 1 << 18;
+constexpr std::uint64_t kMaxSegmentsPerGroup = 1 << 10;
+constexpr std::uint64_t kMaxRepeatedPageBytes = 48 << 20;
+// An object store needs few, large requests. A local reader skips pages by their headers.
+constexpr std::size_t kS3WindowBytes = 4 << 20;
+constexpr std::size_t kLocalWindowBytes = 16 << 10;
 
 constexpr ParquetTag get_tag(ScalarType type) { return static_cast<ParquetTag>(type); }
 
@@ -94,10 +101,11 @@ ParquetReader::ParquetReader(std::string path, std::unique_ptr<File> file)
     const std::string bytes = get_or_throw(file_->read_at(offset, output.size()));
     if (bytes.size() != output.size())
       throw_error(ErrorCode::kInvalidRequest, "{} changed while it was read", path_);
-    std::ranges::copy(bytes, output.begin());
+    bytes.copy(output.data(), output.size());
   };
   const ParquetHost host = callbacks_.make_host();
-  handle_.reset(parquet_open_reader(&host, get_or_throw(file_->get_size())));
+  handle_.reset(parquet_open_reader(&host, get_or_throw(file_->get_size()),
+                                    is_s3_location(path_) ? kS3WindowBytes : kLocalWindowBytes));
   if (!handle_) callbacks_.throw_failure(path_ + ": cannot read the Parquet footer");
 }
 
@@ -111,18 +119,28 @@ ParquetLayout ParquetReader::read_layout() const {
   std::int64_t count = 0;
   for (std::size_t index = 0; (count = parquet_get_group_row_count(handle_.get(), index)) >= 0;
        ++index) {
-    if (count == 0) continue;
-    if (segments.empty() || segments.back().row_count >= kMinSegmentRowCount)
-      segments.push_back({.begin_group = index, .first_row = row_count + 1});
-    segments.back().end_group = index + 1;
-    segments.back().row_count += count;
+    // A footer may claim any counts, so the segments grow with their sum.
+    const std::uint64_t max_part_size =
+        std::max(kMaxSegmentRowCount, (row_count + count) / kMaxSegmentsPerGroup);
+    // Each reader of a group would download all of it, or decompress the same large pages.
+    const bool needs_one_reader =
+        std::cmp_greater(count, max_part_size) &&
+        (is_s3_location(path_) ||
+         parquet_estimate_page_bytes(handle_.get(), index) > kMaxRepeatedPageBytes);
+    for (std::uint64_t offset = 0; std::cmp_less(offset, count); offset += max_part_size) {
+      if (offset > 0 || segments.empty() || segments.back().row_count >= kMinSegmentRowCount)
+        segments.push_back({.first_row = row_count + offset + 1,
+                            .needs_same_reader = offset > 0 && needs_one_reader});
+      segments.back().row_count += std::min(max_part_size, count - offset);
+    }
     row_count += count;
   }
   return layout;
 }
 
 void ParquetReader::select_segment(const ParquetSegment& segment) {
-  parquet_select_groups(handle_.get(), segment.begin_group, segment.end_group);
+  parquet_select_rows(handle_.get(), segment.first_row - 1,
+                      segment.first_row - 1 + segment.row_count);
   next_row_ = segment.first_row;
 }
 

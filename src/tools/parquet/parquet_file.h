@@ -45,12 +45,11 @@ struct ParquetColumn {
   bool operator==(const ParquetColumn&) const = default;
 };
 
-// Consecutive row groups, which can be read independently of the others.
+// Consecutive small row groups, or a part of a large one.
 struct ParquetSegment {
-  std::size_t begin_group = 0;
-  std::size_t end_group = 0;
   std::uint64_t first_row = 1;
   std::uint64_t row_count = 0;
+  bool needs_same_reader = false;  // Only the previous segment's reader can reach it cheaply.
   bool operator==(const ParquetSegment&) const = default;
 };
 

@@ -5,7 +5,7 @@
 namespace epochgraph {
 namespace {
 
-// Of each segment. It holds a million rows of six columns, which is a usual row group.
+// Of each task. It holds a million rows of six columns, which is a usual row group.
 constexpr std::size_t kMaxQueuedBytes = 64 << 20;
 
 }  // namespace
@@ -16,8 +16,10 @@ ParquetPrefetcher::ParquetPrefetcher(std::span<const std::unique_ptr<EventMappin
   for (std::size_t index = 0; index < mappings.size(); ++index) {
     const auto* mapping = dynamic_cast<const ParquetEventMapping*>(mappings[index].get());
     if (mapping == nullptr) continue;
-    for (const ParquetSegment& segment : mapping->get_layout().segments)
-      tasks_.push_back({index, mapping, segment});
+    for (const ParquetSegment& segment : mapping->get_layout().segments) {
+      if (!segment.needs_same_reader) tasks_.push_back({index, mapping});
+      tasks_.back().segments.push_back(segment);
+    }
   }
   while (threads_.size() < std::min(thread_count, tasks_.size()))
     threads_.emplace_back([this] { decode_segments(); });
@@ -46,7 +48,9 @@ void ParquetPrefetcher::decode_segments() {
         const std::string& path = task.mapping->get_header().get_source().path;
         task.mapping->select_columns(reader.emplace(path, open_for_reading(path)));
       }
-      decode_segment(task, *reader, queue);
+      for (const ParquetSegment& segment : task.segments) {
+        if (!decode_segment(task, segment, *reader, queue)) break;
+      }
     } catch (const std::exception&) {
       failure = std::current_exception();
     }
@@ -58,14 +62,14 @@ void ParquetPrefetcher::decode_segments() {
   }
 }
 
-void ParquetPrefetcher::decode_segment(const SegmentTask& task, ParquetReader& reader,
-                                       SegmentQueue& queue) {
+bool ParquetPrefetcher::decode_segment(const SegmentTask& task, const ParquetSegment& segment,
+                                       ParquetReader& reader, SegmentQueue& queue) {
   const ParquetLayout& layout = task.mapping->get_layout();
-  reader.select_segment(task.segment);
-  for (std::uint64_t row = task.segment.first_row;;) {
+  reader.select_segment(segment);
+  for (std::uint64_t row = segment.first_row;;) {
     BlockTask block{.file_index = task.file_index, .block = {.first_line = row}};
     const std::uint64_t row_count = reader.read_rows(kImportBlockBytes, block.block.bytes);
-    if (row_count == 0) return;
+    if (row_count == 0) return true;
     row += row_count;
     block.stored_bytes = layout.byte_count * row_count / layout.row_count;
     std::unique_lock lock(mutex_);
@@ -73,7 +77,7 @@ void ParquetPrefetcher::decode_segment(const SegmentTask& task, ParquetReader& r
     queue.blocks.push_back(std::move(block));
     condition_.notify_all();
     condition_.wait(lock, [&] { return is_stopped_ || queue.byte_count < kMaxQueuedBytes; });
-    if (is_stopped_) return;
+    if (is_stopped_) return false;
   }
 }
 

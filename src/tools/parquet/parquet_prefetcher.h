@@ -27,7 +27,7 @@ class ParquetPrefetcher {
   struct SegmentTask {
     std::size_t file_index = 0;
     const ParquetEventMapping* mapping = nullptr;
-    ParquetSegment segment;
+    std::vector<ParquetSegment> segments;
   };
   struct SegmentQueue {
     std::deque<BlockTask> blocks;
@@ -37,7 +37,9 @@ class ParquetPrefetcher {
   };
 
   void decode_segments();
-  void decode_segment(const SegmentTask& task, ParquetReader& reader, SegmentQueue& queue);
+  // Returns false if the prefetcher has stopped.
+  bool decode_segment(const SegmentTask& task, const ParquetSegment& segment, ParquetReader& reader,
+                      SegmentQueue& queue);
 
   std::vector<SegmentTask> tasks_;
   const std::size_t thread_count_;

@@ -193,6 +193,35 @@ def test_codecs_encodings_and_row_groups(cluster, tmp_path):
     assert fetch_nodes(cluster, first_id, ["id", "string"]) == expected_rows
 
 
+@pytest.mark.parametrize("writer", ["pyarrow", "pyarrow-delta", "duckdb"])
+def test_large_row_groups_are_divided_among_threads(start_cluster, tmp_path, writer):
+    cluster = start_cluster(**SMALL_LAYOUT)
+    cluster.create_client().put_schema(SCHEMA)
+    path, row_count, group_size = tmp_path / "a", 1_100_000, 800_001
+    rows = f"""SELECT range AS id, if(range % 7 = 0, NULL, range % 1000) AS int,
+        if(range % 5 = 0, NULL, range::text) AS string, range % 3 = 0 AS bool,
+        range::double AS float FROM range({row_count})"""
+    options = {"data_page_version": "2.0", "use_dictionary": False}
+    options["column_encoding"] = {
+        "int": "DELTA_BINARY_PACKED",
+        "string": "DELTA_BYTE_ARRAY",
+        "float": "BYTE_STREAM_SPLIT",
+    }
+    if writer == "duckdb":
+        run_sql(f"COPY ({rows}) TO '{path}' (FORMAT parquet, ROW_GROUP_SIZE {group_size})")
+    else:
+        table = duckdb.sql(rows).to_arrow_table()
+        pq.write_table(table, path, group_size, **(options if "delta" in writer else {}))
+    assert pq.read_metadata(path).row_group(0).num_rows >= group_size
+    # Two threads decode, so each also skips rows after it has read some.
+    run_import(cluster, "--nodes", f"A={path}", "--threads", 4)
+    query = """MATCH (a:A) WHERE a.float = a.id AND a.bool = (a.id % 3 = 0)
+        AND CASE a.id % 7 WHEN 0 THEN a.int IS NULL ELSE a.int = a.id % 1000 END
+        AND CASE a.id % 5 WHEN 0 THEN a.string IS NULL ELSE a.string = toString(a.id) END
+        RETURN count(*)"""
+    assert cluster.create_client().fetch_rows(query, timeout_ms=50_000) == [[row_count]]
+
+
 @pytest.mark.parametrize("writer", ["pyarrow", "parquet", "csv, COMPRESSION zstd"])
 def test_partition_values_are_columns(cluster, tmp_path, writer):
     first_id = next(NODE_IDS)

@@ -103,8 +103,12 @@ pub struct Rows {
 }
 
 #[unsafe(no_mangle)]
-pub extern "C" fn parquet_open_reader(host: &Host, file_size: u64) -> Option<Box<Reader>> {
-    host.catch_failure(|| Reader::open_file(*host, file_size)).map(Box::new)
+pub extern "C" fn parquet_open_reader(
+    host: &Host,
+    file_size: u64,
+    window_bytes: usize,
+) -> Option<Box<Reader>> {
+    host.catch_failure(|| Reader::open_file(*host, file_size, window_bytes)).map(Box::new)
 }
 
 #[unsafe(no_mangle)]
@@ -113,8 +117,13 @@ pub extern "C" fn parquet_get_group_row_count(reader: &Reader, index: usize) -> 
 }
 
 #[unsafe(no_mangle)]
-pub extern "C" fn parquet_select_groups(reader: &mut Reader, begin_index: usize, end_index: usize) {
-    reader.select_groups(begin_index..end_index);
+pub extern "C" fn parquet_estimate_page_bytes(reader: &Reader, group_index: usize) -> u64 {
+    reader.host.catch_failure(|| reader.estimate_page_bytes(group_index)).unwrap_or(u64::MAX)
+}
+
+#[unsafe(no_mangle)]
+pub extern "C" fn parquet_select_rows(reader: &mut Reader, begin_index: u64, end_index: u64) {
+    reader.select_rows(begin_index..end_index);
 }
 
 #[unsafe(no_mangle)]

@@ -4,18 +4,18 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use parquet::basic::Repetition;
+use parquet::column::page::PageReader;
 use parquet::column::reader::{ColumnReader, ColumnReaderImpl, get_column_reader};
 use parquet::data_type::DataType;
 use parquet::errors::{ParquetError, Result};
-use parquet::file::metadata::{ParquetMetaData, ParquetMetaDataReader};
+use parquet::file::metadata::{ColumnChunkMetaData, ParquetMetaData, ParquetMetaDataReader};
 use parquet::file::serialized_reader::SerializedPageReader;
 
 use crate::Host;
 use crate::column_input::ColumnInput;
 use crate::values::{Meaning, Tag, append_bytes, append_integer, append_word, resolve_meaning};
 
-const BATCH_ROW_COUNT: usize = 1024;
-const WINDOW_BYTES: usize = 4 << 20;
+const BATCH_ROW_COUNT: u64 = 1024;
 
 /// A top-level field of the schema.
 pub struct Column {
@@ -25,7 +25,15 @@ pub struct Column {
     pub is_selected: bool,
 }
 
+fn check_row_count(actual_count: usize, expected_count: usize) -> Result<()> {
+    if actual_count == expected_count {
+        return Ok(());
+    }
+    Err(ParquetError::General("a column has fewer rows than its row group".to_string()))
+}
+
 trait ColumnCursor {
+    fn skip_rows(&mut self, row_count: usize) -> Result<()>;
     fn read_batch(&mut self, row_count: usize) -> Result<()>;
     fn append_next_value(&mut self, output: &mut Vec<u8>);
 }
@@ -40,16 +48,17 @@ struct TypedCursor<T: DataType, F> {
 }
 
 impl<T: DataType, F: Fn(&T::T, &mut Vec<u8>)> ColumnCursor for TypedCursor<T, F> {
+    fn skip_rows(&mut self, row_count: usize) -> Result<()> {
+        check_row_count(self.reader.skip_records(row_count)?, row_count)
+    }
+
     fn read_batch(&mut self, row_count: usize) -> Result<()> {
         self.levels.clear();
         self.values.clear();
         (self.row_index, self.value_index) = (0, 0);
         let (read_count, _, _) =
             self.reader.read_records(row_count, Some(&mut self.levels), None, &mut self.values)?;
-        if read_count == row_count {
-            return Ok(());
-        }
-        Err(ParquetError::General("a column has fewer rows than its row group".to_string()))
+        check_row_count(read_count, row_count)
     }
 
     fn append_next_value(&mut self, output: &mut Vec<u8>) {
@@ -107,14 +116,16 @@ pub struct Reader {
     pub output: Vec<u8>,
     file_size: u64,
     metadata: ParquetMetaData,
-    unread_groups: Range<usize>,
+    window_bytes: usize,
+    group_end_rows: Vec<u64>,
+    selected_rows: Range<u64>, // Without those of the batches that were read.
     cursors: Vec<Box<dyn ColumnCursor>>,
-    unread_group_row_count: usize,
+    unread_group_rows: Range<u64>, // Of `cursors`.
     unread_batch_row_count: usize,
 }
 
 impl Reader {
-    pub fn open_file(host: Host, file_size: u64) -> Result<Self> {
+    pub fn open_file(host: Host, file_size: u64, window_bytes: usize) -> Result<Self> {
         let input = ColumnInput::new(host, file_size, 64 << 10);
         let metadata = ParquetMetaDataReader::new().parse_and_finish(&input)?;
         let schema = metadata.file_metadata().schema_descr();
@@ -142,15 +153,22 @@ impl Reader {
             let message = "the row counts of the footer and of its row groups differ";
             return Err(ParquetError::General(message.to_string()));
         }
+        let group_end_rows = metadata.row_groups().iter().scan(0, |end_row, group| {
+            *end_row += group.num_rows() as u64;
+            Some(*end_row)
+        });
+        let group_end_rows = group_end_rows.collect();
         Ok(Self {
             host,
             columns,
             output: Vec::new(),
             file_size,
             metadata,
-            unread_groups: 0..0,
+            window_bytes,
+            group_end_rows,
+            selected_rows: 0..0,
             cursors: Vec::new(),
-            unread_group_row_count: 0,
+            unread_group_rows: 0..0,
             unread_batch_row_count: 0,
         })
     }
@@ -159,36 +177,76 @@ impl Reader {
         self.metadata.row_groups().get(index).map(|group| group.num_rows())
     }
 
-    pub fn select_groups(&mut self, groups: Range<usize>) {
-        self.unread_groups = groups;
-        (self.unread_group_row_count, self.unread_batch_row_count) = (0, 0);
+    /// The sum over the columns of a group, from the header of each column's first data page.
+    pub fn estimate_page_bytes(&self, group_index: usize) -> Result<u64> {
+        let group = self.metadata.row_group(group_index);
+        let mut byte_count = 0.0;
+        for chunk in group.columns() {
+            let mut pages = self.open_pages(chunk, usize::try_from(group.num_rows())?)?;
+            while pages.peek_next_page()?.is_some_and(|page| page.is_dict) {
+                pages.skip_next_page()?;
+            }
+            let value_count = pages.peek_next_page()?.and_then(|page| page.num_levels).unwrap_or(0);
+            byte_count +=
+                chunk.uncompressed_size() as f64 * value_count as f64 / chunk.num_values() as f64;
+        }
+        Ok(byte_count as u64)
+    }
+
+    fn open_pages(
+        &self,
+        chunk: &ColumnChunkMetaData,
+        row_count: usize,
+    ) -> Result<Box<dyn PageReader>> {
+        let (offset, size) = chunk.byte_range();
+        let end_offset = offset.saturating_add(size).min(self.file_size);
+        let input = Arc::new(ColumnInput::new(self.host, end_offset, self.window_bytes));
+        Ok(Box::new(SerializedPageReader::new(input, chunk, row_count, None)?))
+    }
+
+    pub fn select_rows(&mut self, rows: Range<u64>) {
+        self.selected_rows = rows;
+        self.unread_batch_row_count = 0;
     }
 
     fn open_group(&mut self, index: usize) -> Result<()> {
         let group = self.metadata.row_group(index);
-        self.unread_group_row_count = usize::try_from(group.num_rows())?;
+        let (end_row, row_count) = (self.group_end_rows[index], usize::try_from(group.num_rows())?);
+        self.unread_group_rows = end_row - row_count as u64..end_row;
         self.cursors.clear();
         for column in self.columns.iter().filter(|column| column.is_selected) {
             let (leaf_index, meaning) = column.layout.clone().map_err(ParquetError::General)?;
             let chunk = group.column(leaf_index);
-            let (offset, size) = chunk.byte_range();
-            let end_offset = offset.saturating_add(size).min(self.file_size);
-            let input = Arc::new(ColumnInput::new(self.host, end_offset, WINDOW_BYTES));
-            let pages = SerializedPageReader::new(input, chunk, self.unread_group_row_count, None)?;
-            let reader = get_column_reader(chunk.column_descr_ptr(), Box::new(pages));
+            let pages = self.open_pages(chunk, row_count)?;
+            let reader = get_column_reader(chunk.column_descr_ptr(), pages);
             self.cursors.push(create_cursor(reader, meaning));
         }
         Ok(())
     }
 
-    /// Returns false after the selected row groups.
-    fn read_batch(&mut self) -> Result<bool> {
-        while self.unread_group_row_count == 0 {
-            let Some(index) = self.unread_groups.next() else { return Ok(false) };
-            self.open_group(index)?;
+    /// Moves the cursors to `row`. Within their group they skip forward, which keeps their
+    /// dictionaries and decompresses no page that lies wholly before `row`.
+    fn seek_row(&mut self, row: u64) -> Result<()> {
+        if !self.unread_group_rows.contains(&row) {
+            self.open_group(self.group_end_rows.partition_point(|end_row| *end_row <= row))?;
         }
-        self.unread_batch_row_count = self.unread_group_row_count.min(BATCH_ROW_COUNT);
-        self.unread_group_row_count -= self.unread_batch_row_count;
+        let skipped_count = usize::try_from(row - self.unread_group_rows.start)?;
+        if skipped_count > 0 {
+            self.cursors.iter_mut().try_for_each(|cursor| cursor.skip_rows(skipped_count))?;
+        }
+        Ok(())
+    }
+
+    /// Returns false after the selected rows.
+    fn read_batch(&mut self) -> Result<bool> {
+        let Range { start, end } = self.selected_rows;
+        if start >= end {
+            return Ok(false);
+        }
+        self.seek_row(start)?;
+        let batch_end = end.min(self.unread_group_rows.end).min(start + BATCH_ROW_COUNT);
+        (self.selected_rows.start, self.unread_group_rows.start) = (batch_end, batch_end);
+        self.unread_batch_row_count = usize::try_from(batch_end - start)?;
         for cursor in &mut self.cursors {
             cursor.read_batch(self.unread_batch_row_count)?;
         }
