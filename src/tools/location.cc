@@ -47,7 +47,7 @@ bool is_directory(const std::string& location) {
   if (object.key.empty() || location.ends_with('/')) return true;
   // Some tools mark a prefix with an empty object.
   const auto range = catch_error([&] { return get_s3_client().read_range(object, 0, 1); });
-  return (!range || range->object_size == 0) && !list_entries(location).empty();
+  return (!range || range->version.size == 0) && !list_entries(location).empty();
 }
 
 std::vector<DirectoryEntry> list_entries(const std::string& directory) {

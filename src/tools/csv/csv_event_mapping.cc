@@ -32,8 +32,14 @@ bool has_unescaped_character(std::string_view text) {
 
 CsvEventMapping::CsvEventMapping(const ImportSource& source, const Schema& schema,
                                  const CsvOptions& options, std::string_view file_start)
-    : EventMapping(source, schema, options, file_start) {
+    : EventMapping(source, schema, options, file_start),
+      file_start_hash_(std::hash<std::string_view>()(file_start)) {
   check_titles(file_start.substr(0, header_.get_offset()));
+}
+
+void CsvEventMapping::verify_file_start(std::string_view file_start) const {
+  if (std::hash<std::string_view>()(file_start) != file_start_hash_)
+    throw_error(kInvalid, "{} changed after it was validated", header_.get_source().path);
 }
 
 // A title lacks a valid node id, or has a single text where the file has several columns. An

@@ -11,6 +11,8 @@ class CsvEventMapping final : public EventMapping {
   CsvEventMapping(const ImportSource& source, const Schema& schema, const CsvOptions& options,
                   std::string_view file_start);
 
+  // Throws unless `file_start` is that of the constructor, from which the header and dialect come.
+  void verify_file_start(std::string_view file_start) const;
   std::uint64_t convert_block(const RowBlock& block, std::uint64_t first_seq, std::string& events,
                               const EdgeDigestVisitor& visitor,
                               CsvBlockObservations* observations) const override;
@@ -29,6 +31,7 @@ class CsvEventMapping final : public EventMapping {
   Result<bool> is_data_row(const std::vector<CsvCell>& cells, std::size_t& column_index) const;
   Status check_cells(const std::vector<CsvCell>& cells, std::size_t& column_index) const;
 
+  const std::size_t file_start_hash_;
   bool has_numeric_title_ = false;  // A title has_numeric_value.
 };
 

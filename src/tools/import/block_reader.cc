@@ -18,10 +18,10 @@ BlockReader::BlockReader(std::span<const std::unique_ptr<EventMapping>> mappings
 
 std::optional<BlockTask> BlockReader::read_block() {
   for (; file_index_ < mappings_.size(); ++file_index_) {
-    const EventMapping* mapping = mappings_[file_index_].get();
-    std::optional<BlockTask> task = dynamic_cast<const ParquetEventMapping*>(mapping) != nullptr
-                                        ? parquet_blocks_.take_block(file_index_)
-                                        : read_csv_block(mapping->get_header());
+    const auto* csv_mapping = dynamic_cast<const CsvEventMapping*>(mappings_[file_index_].get());
+    std::optional<BlockTask> task = csv_mapping != nullptr
+                                        ? read_csv_block(*csv_mapping)
+                                        : parquet_blocks_.take_block(file_index_);
     if (!task) continue;
     task->index = next_index_++;
     return task;
@@ -29,12 +29,14 @@ std::optional<BlockTask> BlockReader::read_block() {
   return std::nullopt;
 }
 
-BlockTask BlockReader::read_csv_block(const CsvHeader& header) {
+BlockTask BlockReader::read_csv_block(const CsvEventMapping& mapping) {
+  const CsvHeader& header = mapping.get_header();
   const ImportSource& source = header.get_source();
   const std::uint64_t old_offset = text_file_ ? text_file_->get_offset() : 0;
   if (!text_file_) {
     text_file_.emplace(source.path, source.encoding, open_for_reading(source.path))
         .read_text(kImportBlockBytes, text_);
+    mapping.verify_file_start(text_);
     line_ = 1 + count_line_breaks(text_.substr(0, header.get_size()));
     text_.erase(0, header.get_size());
   }

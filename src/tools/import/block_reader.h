@@ -6,7 +6,7 @@
 #include <span>
 
 #include "io/input_file.h"
-#include "tools/import/event_mapping.h"
+#include "tools/csv/csv_event_mapping.h"
 #include "tools/parquet/parquet_prefetcher.h"
 
 namespace epochgraph {
@@ -20,7 +20,7 @@ class BlockReader {
   std::optional<BlockTask> read_block();
 
  private:
-  BlockTask read_csv_block(const CsvHeader& header);
+  BlockTask read_csv_block(const CsvEventMapping& mapping);
 
   const std::span<const std::unique_ptr<EventMapping>> mappings_;
   std::size_t file_index_ = 0;

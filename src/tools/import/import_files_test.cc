@@ -483,6 +483,15 @@ TEST_F(ImportFilesTest, BlocksKeepLineNumbersAndTheEarliestErrorIsReported) {
               HasSubstr(fmt::format("line {}, column 3", 2 * kRowCount + 2)));
 }
 
+TEST_F(ImportFilesTest, DetectsAFileThatChangedAfterItsHeaderWasRead) {
+  const std::string path = directory_.write_file("a.csv", "id,full_name\na,b\n");
+  ImportFiles files({{path, "Card"}}, schema_, options_, 1);
+  directory_.write_file("a.csv", "full_name,id\nb,a\n");
+  const Status status = catch_error([&] { files.validate_rows(); });
+  ASSERT_FALSE(status);
+  EXPECT_THAT(status.get_error().message, HasSubstr("a.csv changed"));
+}
+
 TEST_F(ImportFilesTest, DetectsAFileThatChangedAfterValidation) {
   ImportFiles files({{directory_.write_file("a.csv", "id\na\n"), "Card"}}, schema_, options_, 1);
   files.validate_rows();

@@ -18,6 +18,12 @@ using XmlTree = boost::property_tree::ptree;
 constexpr Duration kAttemptTimeout = 30s;
 constexpr Duration kRetryDuration = 60s;
 constexpr Duration kMaxRetryDelay = 4s;
+constexpr int kPreconditionFailed = 412;
+constexpr int kRangeNotSatisfiable = 416;
+
+std::string format_range(std::uint64_t offset, std::size_t size) {
+  return fmt::format("bytes={}-{}", offset, offset + size - 1);
+}
 
 // Returns an empty tree for other text, such as a proxy's error page.
 XmlTree parse_xml(const std::string& text) {
@@ -110,11 +116,12 @@ Result<S3Client::Response> S3Client::send_attempt(const S3Location& object,
 }
 
 S3Client::Response S3Client::send_request(const S3Location& object, const S3Request& request,
-                                          int accepted_status) {
+                                          std::initializer_list<int> accepted_statuses) {
   const auto deadline = std::chrono::steady_clock::now() + kRetryDuration;
   for (Duration delay = 50ms;; delay = std::min(2 * delay, kMaxRetryDelay)) {
     Result<Response> response = send_attempt(object, request);
-    if (response && (response->is_success() || response->status == accepted_status))
+    if (response &&
+        (response->is_success() || std::ranges::count(accepted_statuses, response->status) > 0))
       return *std::move(response);
     const bool is_late = std::chrono::steady_clock::now() >= deadline;
     if (is_late) is_reachable_ = false;
@@ -126,23 +133,36 @@ S3Client::Response S3Client::send_request(const S3Location& object, const S3Requ
   }
 }
 
-ObjectRange S3Client::read_range(const S3Location& object, std::uint64_t offset, std::size_t size) {
-  constexpr int kRangeNotSatisfiable = 416;
-  const std::string range = fmt::format("bytes={}-{}", offset, offset + size - 1);
-  Response response =
-      send_request(object, {.method = "GET", .headers = {{"range", range}}}, kRangeNotSatisfiable);
+ObjectRange S3Client::parse_range(const S3Location& object, std::uint64_t offset, std::size_t size,
+                                  Response response) {
   if (offset == 0 && (response.status == kRangeNotSatisfiable || response.body.empty())) return {};
-  ObjectRange result{std::move(response.body)};
+  ObjectRange result{std::move(response.body), {.entity_tag = std::move(response.entity_tag)}};
+  std::uint64_t& object_size = result.version.size;
   const std::string& text = response.content_range;
   // A server may ignore a range that covers the object.
   if (offset == 0 && response.status == 200 && text.empty() && result.bytes.size() < size) {
-    result.object_size = result.bytes.size();
+    object_size = result.bytes.size();
   } else if (!text.starts_with(fmt::format("bytes {}-", offset)) ||
-             !absl::SimpleAtoi(text.substr(text.find('/') + 1), &result.object_size) ||
-             result.bytes.size() != std::min(size, result.object_size - offset)) {
-    throw_invalid_response(object, "lacks the range " + range);
+             !absl::SimpleAtoi(text.substr(text.find('/') + 1), &object_size) ||
+             result.bytes.size() != std::min(size, object_size - offset)) {
+    throw_invalid_response(object, "lacks the range " + format_range(offset, size));
   }
   return result;
+}
+
+ObjectRange S3Client::read_range(const S3Location& object, std::uint64_t offset, std::size_t size,
+                                 const std::optional<ObjectVersion>& expected_version) {
+  S3Request request{.method = "GET", .headers = {{"range", format_range(offset, size)}}};
+  // If-Match never matches a weak tag, which a proxy may return.
+  if (expected_version && expected_version->entity_tag.starts_with('"'))
+    request.headers["if-match"] = expected_version->entity_tag;
+  Response response = send_request(object, request, {kRangeNotSatisfiable, kPreconditionFailed});
+  if (response.status != kPreconditionFailed) {
+    ObjectRange range = parse_range(object, offset, size, std::move(response));
+    // A server may ignore If-Match.
+    if (!expected_version || range.version == *expected_version) return range;
+  }
+  throw_error(ErrorCode::kDataLoss, "{} changed while it was read", object.format_url());
 }
 
 std::vector<DirectoryEntry> S3Client::list_entries(const S3Location& directory) {
@@ -176,14 +196,13 @@ void S3Client::put_object(const S3Location& object, std::string_view contents) {
 }
 
 bool S3Client::create_object(const S3Location& object, std::string_view contents) {
-  constexpr int kPreconditionFailed = 412;
   const S3Request request{"PUT", {}, {{"if-none-match", "*"}}, contents};
   // An attempt whose response was lost may have created it.
-  return send_request(object, request, kPreconditionFailed).is_success() ||
+  return send_request(object, request, {kPreconditionFailed}).is_success() ||
          read_range(object, 0, contents.size() + 1).bytes == contents;
 }
 
-void S3Client::delete_object(const S3Location& object) { send_request(object, {"DELETE"}, 404); }
+void S3Client::delete_object(const S3Location& object) { send_request(object, {"DELETE"}, {404}); }
 
 std::string S3Client::begin_upload(const S3Location& object) {
   const Response response = send_request(object, {"POST", {{"uploads", ""}}});
@@ -212,7 +231,7 @@ void S3Client::complete_upload(const S3Location& object, const std::string& uplo
 }
 
 void S3Client::abort_upload(const S3Location& object, const std::string& upload_id) {
-  send_request(object, {"DELETE", {{"uploadId", upload_id}}}, 404);
+  send_request(object, {"DELETE", {{"uploadId", upload_id}}}, {404});
 }
 
 S3Client& get_s3_client() {

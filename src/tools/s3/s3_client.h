@@ -5,6 +5,7 @@
 
 #include <atomic>
 #include <mutex>
+#include <optional>
 #include <span>
 #include <vector>
 
@@ -14,9 +15,15 @@
 
 namespace epochgraph {
 
+struct ObjectVersion {
+  std::uint64_t size = 0;
+  std::string entity_tag;  // Empty for an empty object.
+  bool operator==(const ObjectVersion&) const = default;
+};
+
 struct ObjectRange {
   std::string bytes;
-  std::uint64_t object_size = 0;
+  ObjectVersion version;
 };
 
 class S3Client {
@@ -24,8 +31,9 @@ class S3Client {
   explicit S3Client(S3Config config) : config_(std::move(config)) {}
 
   // Returns fewer than `size` bytes only at the object's end. Fails with kNotFound if the object is
-  // missing.
-  ObjectRange read_range(const S3Location& object, std::uint64_t offset, std::size_t size);
+  // missing, and with kDataLoss if it does not have `expected_version`.
+  ObjectRange read_range(const S3Location& object, std::uint64_t offset, std::size_t size,
+                         const std::optional<ObjectVersion>& expected_version = {});
   // The objects and prefixes directly below `directory`, sorted by name.
   std::vector<DirectoryEntry> list_entries(const S3Location& directory);
   void put_object(const S3Location& object, std::string_view contents);
@@ -46,9 +54,11 @@ class S3Client {
   struct Response;
 
   Result<Response> send_attempt(const S3Location& object, const S3Request& request);
-  // Fails unless the request succeeds or gets `accepted_status`.
+  static ObjectRange parse_range(const S3Location& object, std::uint64_t offset, std::size_t size,
+                                 Response response);
+  // Fails unless the request succeeds or gets one of `accepted_statuses`.
   Response send_request(const S3Location& object, const S3Request& request,
-                        int accepted_status = 0);
+                        std::initializer_list<int> accepted_statuses = {});
 
   const S3Config config_;
   // Until a server has answered, a failure is more likely a wrong endpoint than an outage. It is

@@ -1,6 +1,5 @@
 #include "tools/s3/s3_file_system.h"
 
-#include "tools/s3/s3_client.h"
 #include "wal/chunk_file.h"
 
 namespace epochgraph {
@@ -40,15 +39,17 @@ class ObjectFile : public File {
 // Reads ahead, by a size that doubles while the reads are sequential.
 class Download final : public ObjectFile {
  public:
-  explicit Download(const std::string& url)
-      : ObjectFile(url), window_(get_s3_client().read_range(object_, 0, kMinReadBytes)) {}
+  Download(const std::string& url, const std::optional<ObjectVersion>& expected_version)
+      : ObjectFile(url),
+        window_(get_s3_client().read_range(object_, 0, kMinReadBytes, expected_version)) {}
 
-  Result<std::uint64_t> get_size() override { return window_.object_size; }
+  const ObjectVersion& get_version() const { return window_.version; }
+  Result<std::uint64_t> get_size() override { return window_.version.size; }
 
   Result<std::string> read_at(std::uint64_t offset, std::size_t size) override {
     return catch_error([&] {
       std::string bytes;
-      const std::uint64_t end_offset = std::min(offset + size, window_.object_size);
+      const std::uint64_t end_offset = std::min(offset + size, window_.version.size);
       for (; offset < end_offset; offset = window_offset_ + window_.bytes.size()) {
         if (offset < window_offset_ || offset >= window_offset_ + window_.bytes.size())
           move_window(offset, end_offset - offset);
@@ -63,11 +64,8 @@ class Download final : public ObjectFile {
     const bool is_sequential = offset == window_offset_ + window_.bytes.size();
     const std::size_t read_ahead_bytes =
         is_sequential ? std::min(2 * window_.bytes.size(), kMaxReadAheadBytes) : kMinReadBytes;
-    ObjectRange range =
-        get_s3_client().read_range(object_, offset, std::max(min_size, read_ahead_bytes));
-    if (range.object_size != window_.object_size)
-      throw_error(ErrorCode::kDataLoss, "{} changed while it was read", object_.format_url());
-    window_ = std::move(range);
+    window_ = get_s3_client().read_range(object_, offset, std::max(min_size, read_ahead_bytes),
+                                         window_.version);
     window_offset_ = offset;
   }
 
@@ -133,9 +131,23 @@ class S3FileSystem::Upload final : public ObjectFile {
   std::vector<std::string> entity_tags_;
 };
 
+std::unique_ptr<File> S3FileSystem::open_download(const std::string& path) {
+  std::unique_lock lock(mutex_);
+  const std::optional<ObjectVersion> expected_version = read_versions_[path];
+  lock.unlock();
+  auto download = std::make_unique<Download>(path, expected_version);
+  lock.lock();
+  std::optional<ObjectVersion>& version = read_versions_[path];
+  if (!version) version = download->get_version();
+  if (version == download->get_version()) return download;
+  // Another thread has opened another version meanwhile, so this attempt names that one.
+  lock.unlock();
+  return open_download(path);
+}
+
 Result<std::unique_ptr<File>> S3FileSystem::open_file(const std::string& path, OpenMode mode) {
   return catch_error([&]() -> std::unique_ptr<File> {
-    if (mode == OpenMode::kRead) return std::make_unique<Download>(path);
+    if (mode == OpenMode::kRead) return open_download(path);
     GRAPH_CHECK(mode == OpenMode::kCreate && path.ends_with(kTemporaryFileSuffix),
                 "{} cannot be written in place", path);
     return std::make_unique<Upload>(*this, path);
@@ -157,6 +169,7 @@ Status S3FileSystem::rename_file(const std::string& old_path, const std::string&
       uploads_.contains(old_path) && old_path == new_path + std::string(kTemporaryFileSuffix),
       "{} is not the open temporary file of {}", old_path, new_path);
   Upload& upload = *uploads_[old_path];
+  read_versions_.erase(new_path);
   lock.unlock();
   return catch_error([&] { upload.commit_object(); });
 }

@@ -2,6 +2,7 @@
 //
 // A file is created as PATH + kTemporaryFileSuffix and written sequentially. It is renamed to PATH
 // while it is open, which uploads its rest and makes it visible; otherwise it leaves no object.
+// All reads of a path see one version of its object, or fail, until this process replaces it.
 // Threads: any, but one at a time for each file.
 #pragma once
 
@@ -9,6 +10,7 @@
 #include <mutex>
 
 #include "io/file_system.h"
+#include "tools/s3/s3_client.h"
 
 namespace epochgraph {
 
@@ -25,8 +27,11 @@ class S3FileSystem final : public FileSystem {
  private:
   class Upload;
 
-  std::mutex mutex_;
-  std::map<std::string, Upload*> uploads_;  // By their temporary path. Guarded by mutex_.
+  std::unique_ptr<File> open_download(const std::string& path);
+
+  std::mutex mutex_;                        // Guards the members below.
+  std::map<std::string, Upload*> uploads_;  // By their temporary path.
+  std::map<std::string, std::optional<ObjectVersion>> read_versions_;
 };
 
 }  // namespace epochgraph

@@ -1,6 +1,8 @@
 """`import`, `export`, `backup` and `restore` with s3:// locations."""
 
 import collections
+import io
+import itertools
 import os
 import random
 import re
@@ -10,6 +12,7 @@ import threading
 from pathlib import Path
 
 import pyarrow as pa
+import pyarrow.csv
 import pyarrow.parquet as pq
 import pytest
 
@@ -76,6 +79,56 @@ def test_import_of_objects_and_a_partitioned_prefix(bucket, target, tmp_path: Pa
     assert rows == [[note] for note in notes]
     error = get_failure(target, "import", "--nodes", f"Card={bucket.url}/missing")
     assert f"{bucket.url}/missing failed with HTTP status 404 NoSuchKey" in error
+
+
+def encode_accounts(file_format: str, note: str) -> bytes:
+    """The size does not depend on `note`, and needs several requests."""
+    table = pa.table({"id": range(30_000), "note": 30_000 * [note]})
+    output = io.BytesIO()
+    if file_format == "csv":
+        pyarrow.csv.write_csv(table, output)
+    else:
+        pq.write_table(table, output, compression="none")
+    return output.getvalue()
+
+
+@pytest.mark.parametrize("file_format", ["csv", "parquet"])
+def test_replaced_object_is_refused_at_every_request(s3_server, bucket, target, file_format: str):
+    target.create_client().put_schema(SCHEMA)
+    old_contents, new_contents = (encode_accounts(file_format, note) for note in ("old", "new"))
+    assert len(old_contents) == len(new_contents)
+    arguments = ["import", "--nodes", f"Account={bucket.url}/a", "--dry-run"]
+    # The first request tests for a directory, and the second opens the object.
+    for replacement_number in itertools.count(3):
+        bucket.put_object("a", old_contents)
+        request_numbers = itertools.count(1)
+
+        def replace_object(*_, numbers=request_numbers, expected=replacement_number) -> None:
+            if next(numbers) == expected:
+                bucket.put_object("a", new_contents)
+
+        with FaultProxy(s3_server, replace_object) as proxy:
+            result = run_client(target, *arguments, check=False, env=proxy.environment)
+        if next(request_numbers) <= replacement_number:
+            break
+        assert result.returncode == 1 and "/a changed while it was read" in result.stderr
+    assert result.returncode == 0 and replacement_number > 5
+
+
+def test_large_row_group_is_downloaded_once(s3_server, bucket, target):
+    target.create_client().put_schema(SCHEMA)
+    request_counts = []
+    for row_count in (100_000, 1_000_000):
+        output = io.BytesIO()
+        pq.write_table(pa.table({"id": row_count * [7]}), output, row_count)
+        bucket.put_object("a", output.getvalue())
+        requests = []
+        with FaultProxy(s3_server, lambda *request, log=requests: log.append(request)) as proxy:
+            arguments = ["import", "--nodes", f"Account={bucket.url}/a", "--dry-run"]
+            result = run_client(target, *arguments, "--threads", 8, env=proxy.environment)
+        assert f"Validated {row_count} rows" in result.stdout
+        request_counts.append(len(requests))
+    assert request_counts[0] == request_counts[1]
 
 
 @pytest.mark.parametrize("kind", COMMANDS)
