@@ -2,6 +2,7 @@
 
 from typing import Callable, Iterator
 
+from harness.client import wait_until
 from harness.cluster import Cluster
 from harness.events import upsert_node
 from harness.kafka_mock import MockKafka
@@ -127,6 +128,46 @@ def step_key_with_a_control_character(upgrade: Upgrade) -> Iterator[None]:
     topic.source.wait_for_state("halted", "key")
     topic.source.put_definition(mapping=topic.make_mapping("key"), key_format="text")
     assert topic.fetch_values() == ["\x01a", "\x01b"]
+
+
+def step_updates_from_several_partitions(upgrade: Upgrade) -> Iterator[None]:
+    name, offsets = "Rekeyed", [0, 0]
+    kafka = upgrade.resources.enter_context(MockKafka(2))
+    kafka.create_topic(name, 2)
+    for partition in (0, 1):
+        kafka.set_leader(name, partition, partition + 1)
+    definition: dict = {"id": "string", "props": {"plain": "int", "merged": "int", "at": "int"}}
+    upgrade.extend_schema(**{name: definition})
+
+    def apply_updates(node_id: str, partitions: list[int], is_delayed: bool = True) -> list[int]:
+        """Sends update N to partitions[N]. With is_delayed, partition 0 is read first."""
+        source = Source(upgrade.client, name, kafka.brokers)
+        source.client.send_request("DELETE", source.path)
+        for number, partition in enumerate(partitions):
+            event = upsert_node((name, node_id), plain=number, merged=number, at=number)
+            kafka.produce_messages(name, partition, [event])
+            offsets[partition] += 1
+        if is_delayed:
+            kafka.set_leader(name, 1, -1)
+        source.put_definition()
+        if is_delayed:
+            path = f"/v1/streams/{name}%2F0"
+            wait_until(
+                lambda: source.client.send_request("GET", path).body["accepted_seq"] == offsets[0],
+                f"offset {offsets[0]} of partition 0",
+            )
+            kafka.set_leader(name, 1, 2)
+        source.wait_for_offsets(offsets)
+        query = f"MATCH (n:{name} {{id: $id}}) RETURN n.plain, n.merged"
+        return source.client.fetch_rows(query, {"id": node_id})[0]
+
+    # The last release ordered partitions only around node deletes.
+    assert apply_updates("old", [0, 1], is_delayed=False)[0] in (0, 1)
+    yield
+    assert apply_updates("unordered", [1, 0]) == [0, 0]
+    assert apply_updates("keyed", [1, 1]) == [1, 1]
+    upgrade.extend_schema(**{name: definition | {"merge": {"merged": {"latest_by": "at"}}}})
+    assert apply_updates("merged", [1, 0]) == [0, 1]
 
 
 def test_source_steps(start_cluster: Callable[..., Cluster]) -> None:

@@ -61,6 +61,15 @@ class KafkaCluster:
     def get_address(self, broker_id: int, is_secure: bool = False) -> str:
         return f"127.0.0.1:{self.base_port + 2 * broker_id + is_secure}"
 
+    def make_credentials(self, mechanism: str = "SCRAM-SHA-512") -> dict:
+        return {
+            "security.protocol": "sasl_ssl",
+            "ssl.ca.location": str(self.certificate_path),
+            "sasl.mechanism": mechanism,
+            "sasl.username": USER_NAME,
+            "sasl.password": PASSWORD,
+        }
+
     def start_java(self, log_name: str, arguments: list, **options) -> subprocess.Popen:
         """A later "-cp" or "-jar" in `arguments` replaces the brokers' class path."""
         with open(self.directory / f"{log_name}.txt", "w") as log:

@@ -16,7 +16,7 @@ from harness.events import delete_node, upsert_edge, upsert_node
 from harness.kafka_examples import EXAMPLE_NAMES, assert_example_is_applied, load_example
 from harness.kafka_source import Source, fetch_person_ids, make_people, wait_until_fresh
 from harness.model import SCHEMA
-from peers.kafka.brokers import PASSWORD, USER_NAME, KafkaCluster
+from peers.kafka.brokers import KafkaCluster
 
 COMPACTION_CONFIG = {"cleanup.policy": "compact", "segment.ms": 50, "min.cleanable.dirty.ratio": 0}
 
@@ -48,16 +48,6 @@ def topic(request) -> str:
 @pytest.fixture
 def source(kafka, cluster, topic) -> Source:
     return Source(cluster.create_client(), topic, kafka.brokers)
-
-
-def make_credentials(kafka: KafkaCluster, mechanism: str = "SCRAM-SHA-512") -> dict:
-    return {
-        "security.protocol": "sasl_ssl",
-        "ssl.ca.location": str(kafka.certificate_path),
-        "sasl.mechanism": mechanism,
-        "sasl.username": USER_NAME,
-        "sasl.password": PASSWORD,
-    }
 
 
 def list_offsets(kafka: KafkaCluster, topic: str, partition: int = 0) -> list[int]:
@@ -92,14 +82,14 @@ def test_sasl_over_tls_keeps_secrets(kafka, cluster, source, topic):
     kafka.create_topic(topic)
     kafka.run_command("allow_operation", topic=topic, operation="READ")
     source.brokers = kafka.sasl_ssl_brokers
-    properties = make_credentials(kafka)
+    properties = kafka.make_credentials()
     del properties["ssl.ca.location"]
     source.put_definition(properties=properties)
     outputs = [source.wait_for_state("retrying", "certificate")]
-    source.put_definition(properties={**make_credentials(kafka), "sasl.password": "secret-2"})
+    source.put_definition(properties={**kafka.make_credentials(), "sasl.password": "secret-2"})
     outputs.append(source.wait_for_state("retrying", "invalid credentials"))
     for index, mechanism in enumerate(["PLAIN", "SCRAM-SHA-256", "SCRAM-SHA-512"]):
-        source.put_definition(properties=make_credentials(kafka, mechanism))
+        source.put_definition(properties=kafka.make_credentials(mechanism))
         kafka.produce_messages(topic, 0, make_people([index]))
         outputs.append(source.wait_for_offsets([index + 1]))
     assert outputs[-1]["properties"]["sasl.password"] == "<redacted>"
@@ -160,7 +150,7 @@ def test_transactions(kafka, source, topic):
     assert fetch_person_ids(source.client) == []
     restricted = Source(source.client, "restricted", kafka.sasl_ssl_brokers)
     kafka.run_command("allow_operation", topic=topic, operation="READ")
-    restricted.put_definition(topic=topic, properties=make_credentials(kafka))
+    restricted.put_definition(topic=topic, properties=kafka.make_credentials())
     restricted.wait_for_offsets([7, 4])
     assert fetch_person_ids(source.client) == [1, 2, 3]
 
