@@ -126,6 +126,7 @@ figures are those of the commits that they describe; [docs/](../docs) has the cu
 - [Full size, three sites and a soak](design/cluster-runs-0.3.0.md)
 - [Hub merging](design/hub-merging.md)
 - [Mapping a source's messages on several threads](design/kafka-converter-pool.md)
+- [The CPU time of a mapped message](design/mapping-cost.md)
 - [A Kafka source halts instead of guessing](design/kafka-halts.md)
 - [Node deletes in a topic with several partitions](design/kafka-node-deletes.md)
 - [Sharing a topic's partitions among gateways](design/kafka-shared-partitions.md)
@@ -351,6 +352,7 @@ One entry for each bug of 0.2.0, and for each that a fix caused: who found it, i
 - [WRONG-79: a lagging epoch time shortened a suppression](bugs/WRONG-79-suppression-in-an-unconfirmed-backup.md)
 - [WRONG-81: a replaced restore changed the schema of the restored cluster](bugs/WRONG-81-schema-of-a-replaced-restore.md)
 - [WRONG-82: partial aggregates kept the edges of a deleted neighbour](bugs/WRONG-82-joined-segments.md)
+- [WRONG-83: an import mixed two versions of a replaced file](bugs/WRONG-83-replaced-import-file.md)
 - [CRASH-1: node deletes aborted every server, and again at each restart](bugs/CRASH-1-node-deletes-exhaust-memory.md)
 - [CRASH-2: deleting a hub while memory was short aborted all replicas](bugs/CRASH-2-hub-delete-exhausts-memory.md)
 - [CRASH-3: a schema change that added indexes aborted every server](bugs/CRASH-3-new-index-exhausts-memory.md)

@@ -52,7 +52,9 @@ The processes were restarted after 4 s. None of 36,930 checked answers was wrong
 | The registry | 0 of 2,483 | Unaffected |
 | The consuming gateway, the partition's leader and the registry | 1,207 of 2,494, of which 1,178 were `STALE_SNAPSHOT` | Stopped for 10 s, until the registry had started |
 
-The next consumer has no schemas, so its failover depends on the registry. Saving the schemas with the source's offsets would remove that.
+The next consumer has no schemas, so its failover depends on the registry. That stays. It takes two faults at once, and its effect is the one specified for an unreachable
+registry: the source waits and ages, and no message is lost or judged invalid. Saving the schemas would put up to 4 MiB each into the replicated metadata and the backups, and a
+copy would hide a registry that was rebuilt with other ids. A cache on every gateway would need each to follow the topic's ids.
 
 Two runs at 400,000 events/s hung with the source at the topic's end. The driver had deadlocked: with a full queue, librdkafka's `rd_kafka_produce_batch` waits while it holds the topic's lock.
 The driver now produces message by message. The server has no producer.

@@ -69,4 +69,4 @@ By these costs, 400,000 messages/s take 2.2 cores as JSON and 3.4 as Avro.
 
 **Decision: the partitions stay with one gateway.** The peak of the main job, 250,000 events/s, takes two thirds of the reader thread as Avro. Sharing would not help a topic of one partition or one with ordered node deletes,
 and each rebalance would reconnect every consumer. The next steps for a higher rate are cheaper: more pool threads, which lowered the reader's load but could not raise the rate on those 10 CPUs,
-and building records without the detour through JSON text.
+and building records without the detour through JSON text. [Both are now built](mapping-cost.md).

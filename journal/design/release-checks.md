@@ -83,6 +83,13 @@ The compiler cache was the host's. The tests ran in a network namespace, after t
 The changelog's upgrade steps had been written from the code, and only those for mappings and node deletes had been tried on 0.2.1. Now `tests/upgrade/test_*_steps.py`
 does what a user did on 0.2.1, upgrades the cluster, shows the failure that the changelog predicts, and applies its remedy. No step was wrong.
 A comparison of both releases' options, settings, metrics, routes and status fields found one omission: two removed options of `import` had no step.
-The grant of `DescribeConfigs` and the re-keying of a topic were not tried in an upgrade, and the limit of stream hashes only with a lowered setting.
+The limit of stream hashes was tried only with a lowered setting. Two steps for sources were added later:
+
+| Step | On 0.2.1 | After the upgrade | Remedy |
+| --- | --- | --- | --- |
+| Grant `DescribeConfigs`; Apache Kafka with ACLs, and one of three replicas stopped | The source is fresh. | It applies messages, but is `retrying` and stale, and its error names the permission. | The grant makes it fresh without a `PUT` or a restart. |
+| Updates of one node in two partitions | No order either: four alternating updates in a backlog ended with the third. The guess that its merge by timestamp ordered them was wrong; it ordered only around node deletes. | The older update wins if its partition is read last. | One partition, or `latest_by`, keeps the newer one. |
+
+The same delay could reorder updates across a change of keys, so the step now says to let the source catch up first.
 
 Repeated at `ef37ebc9`: `scripts/demo` passed. `scripts/test` failed only `test_cluster_version_is_raised` on the new archive of 0.3.0, which has no version to raise. That case is now left out.

@@ -58,6 +58,29 @@ The last row also gained from dividing a small decimal instead of parsing its te
 | Export as Parquet, 94 MiB | 1.6 to 1.9 | 5.2 to 6.0 |
 | Export as CSV, 312 MiB | 1.6 to 2.1 | 7.3 to 9.4 |
 
+### One large row group
+
+Decoding was 36% of a dry run's CPU time, or about 170 ns a row, all on one thread.
+
+| Option | Verdict |
+| --- | --- |
+| One thread for each column | By the profile, the string column alone is 40% of that work. Not built. |
+| Share decompressed pages among threads | Each string takes an atomic reference to its page, on which the threads would contend. Not built. |
+| **Divide the group into segments of 262,144 rows, to which each thread skips** | Chosen. The library skips a page by its header, and a thread only moves forward, so it decodes each dictionary once. |
+
+The first version divided every group. DuckDB writes pages of up to 100 MB, which each of eight threads then decompressed: the process took 2.3 GB instead of 0.4, and twice the CPU time.
+Now a group stays with one thread if its first pages together exceed 48 MiB, or if it is in S3, where each thread would download all of it. **Those two cases are no faster than before.**
+The segments depend only on the footer, so a file has one fingerprint in both locations.
+
+`import --dry-run --threads 8` of 5 million rows, on five CPUs of a machine with a load average of 125; three alternating runs. These CPUs cannot show the gain of eight decoders.
+
+| File | Seconds before | After | CPU seconds after | Peak MB before; after |
+| --- | --- | --- | --- | --- |
+| CSV | 0.78 to 1.02 | 0.87 to 1.14 | 2.9 to 3.6 | 92; 92 |
+| pyarrow, groups of a million rows | 0.80 to 0.97 | 0.66 to 0.95 | 2.1 to 2.4 | 470; 190 |
+| pyarrow, one group | 0.82 to 1.01 | 0.75 to 0.86 | 2.0 to 2.4 | 140; 190 |
+| DuckDB, one group | 1.58 to 2.05 | 1.65 to 1.96 | 2.8 to 3.2 | 345; 345 |
+
 Not measured: a store with real latency. The headers of part files, and a CSV file's ranges, are fetched one after another.
 
 ## Export

@@ -49,7 +49,7 @@ class BinaryFormatTest : public testing::Test {
     const Result<Value> value = catch_error([&] {
       get_or_throw(registry_.load_schema(id_));
       return decoder_.decode_value("\0\0\0\0"s + static_cast<char>(id_) + payload, format,
-                                   MessageProjection::get_whole());
+                                   projection_);
     });
     if (!value) return "invalid: " + value.get_error().message;
     std::string json;
@@ -87,7 +87,20 @@ class BinaryFormatTest : public testing::Test {
     return RegistryResponse{404, path.ends_with("/404") ? R"({"error_code": 40403})" : "Not Found"};
   }};
   MessageDecoder decoder_{&registry_};
+  MessageProjection projection_ = MessageProjection::get_whole();
 };
+
+TEST_F(BinaryFormatTest, AvroRecordHasOnlyTheSelectedFields) {
+  projection_ = {};
+  for (const char* name : {"a", "b", "c", "e", "f", "z"})
+    projection_.add_field(name).select_whole_value();
+  EXPECT_EQ(decode_avro(
+                R"({"type": "record", "name": "R", "fields": [
+      {"name": "f", "type": ["null", "long"]}, {"name": "d", "type": "long"},
+      {"name": "b", "type": ["null", "long"]}, {"name": "e", "type": "long"}]})",
+                encode_long(0) + encode_long(4) + encode_long(1) + encode_long(2) + encode_long(5)),
+            R"({"b":2,"e":5,"f":null})");
+}
 
 TEST_F(BinaryFormatTest, AvroTypesKeepTheirMeaning) {
   const std::string payload =
