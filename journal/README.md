@@ -27,6 +27,7 @@ figures are those of the commits that they describe; [docs/](../docs) has the cu
 | [Partial aggregates](design/partial-aggregates.md) | Stored aggregates of long lists, for any filter and expression |
 | [Aggregating a block column by column](design/vectorized-folds.md) | Fast scans and tile builds, no branch totals, one log of changes |
 | [Joined tiles](design/joined-tiles.md) | Where a checkout's CPU time goes; cheaper changes of stored aggregates |
+| [A hot partition](design/hot-partition.md) | Why the readers of a hub throttled its writer; versions of tiles, and who waits for whom |
 | [Replica warming](design/replica-warming.md) | Stored aggregates that are ready after a failover |
 | [Returning servers](design/returning-servers.md) | Readiness while cut off or catching up; cold replicas; the epoch during a stall |
 | [Windows on a hub](design/hub-windows.md) | Column sketches, sort bounds and batches for long lists |

@@ -16,6 +16,8 @@ constexpr Duration kReaderTryTimeout = 20us;
 // Enough for a spinning reader to enter. A sleeping one makes try_lock fail.
 constexpr Duration kReaderEntryTimeout = 5us;
 constexpr Duration kMaxDrainTimeout = 1s;
+// Longer than almost every read. A thread of a pool may wait for a millisecond after each sleep.
+constexpr Duration kWriterSpinTimeout = 300us;
 constexpr Duration kLockRetryInterval = 20us;
 
 std::mutex slot_index_mutex;
@@ -53,17 +55,17 @@ void latch_internal::assign_slot_index() {
   reader_thread.slot_index = reservation.get_index();
 }
 
-bool SharedLatch::wait_for_writer(ReaderSlot& slot, bool may_sleep) {
+bool SharedLatch::wait_for_writer(ReaderSlot& slot, LatchWait wait) {
   LatchCounts& counts = latch_internal::reader_thread.counts;
   ++waiting_reader_count_;
   const auto is_unlocked = [this] { return !is_locked_.load(); };
   do {
     ++slot.sequence;
     // A writer that has not taken the last conflict is probably preempted.
-    const Duration try_timeout =
+    const Duration brief_timeout =
         has_conflict_.load(std::memory_order_relaxed) ? Duration() : kReaderTryTimeout;
-    if (!spin_until(is_unlocked, may_sleep ? kReaderSpinTimeout : try_timeout)) {
-      if (!may_sleep) {
+    if (!spin_until(is_unlocked, wait == LatchWait::kBrief ? brief_timeout : kReaderSpinTimeout)) {
+      if (wait != LatchWait::kUnlimited) {
         ++counts.conflict_count;
         has_conflict_.store(true, std::memory_order_relaxed);
         --waiting_reader_count_;
@@ -102,8 +104,10 @@ bool SharedLatch::try_lock() {
 }
 
 void SharedLatch::lock() {
+  if (try_lock()) return;
   GRAPH_CHECK(latch_internal::reader_thread.last_held == nullptr,
               "a thread waits for a write latch while it holds a read latch");
+  if (spin_until([this] { return try_lock(); }, kWriterSpinTimeout)) return;
   while (!try_lock()) std::this_thread::sleep_for(kLockRetryInterval);
 }
 

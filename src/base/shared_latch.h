@@ -10,6 +10,8 @@
 // Threads: any number read. One at a time calls the writer's functions, and holds no other latch.
 #pragma once
 
+#include <absl/cleanup/cleanup.h>
+
 #include <array>
 #include <atomic>
 #include <condition_variable>
@@ -76,14 +78,23 @@ class ReadLatchScope {
   latch_internal::ReaderSlot* outer_last_held_;
 };
 
+// How long a reader waits for the writer.
+enum class LatchWait : std::uint8_t {
+  kBrief,  // Until the writer's next call of admit_readers, if that is on time.
+  kLong,   // For a whole step of the writer. For a read that would lose its work.
+  kUnlimited,
+};
+
 class SharedLatch {
  public:
   // Acquires the latch until the thread's innermost ReadLatchScope ends. Does nothing if the thread
   // holds it already, or has no scope: such a thread must not run concurrently with the writer.
-  void hold_shared() { acquire_shared(/*may_sleep=*/true); }
-  // Like hold_shared, but returns false if the writer keeps the latch for more than a few
-  // microseconds. The caller does other work, and tries again.
-  [[nodiscard]] bool try_hold_shared() { return acquire_shared(/*may_sleep=*/false); }
+  void hold_shared() { acquire_shared(LatchWait::kUnlimited); }
+  // Like hold_shared, but returns false if the writer keeps the latch for longer than `wait`. The
+  // caller does other work, and tries again.
+  [[nodiscard]] bool try_hold_shared(LatchWait wait = LatchWait::kBrief) {
+    return acquire_shared(wait);
+  }
 
   // Returns false if a reader is slow to leave or to enter. The caller should do other work first.
   bool try_lock();
@@ -97,6 +108,14 @@ class SharedLatch {
     unlock();
     lock();
   }
+  // Like admit_readers, for work of the writer that changes nothing that readers use.
+  template <typename Work>
+  void run_beside_readers(Work work) {
+    if (!is_locked_) return work();
+    unlock();
+    const absl::Cleanup lock_again = [this] { lock(); };
+    work();
+  }
   // True if try_hold_shared has failed since the last call. A writer with further steps then
   // pauses, so that the reader's next attempt succeeds.
   bool take_reader_conflict() {
@@ -108,7 +127,7 @@ class SharedLatch {
   using ReaderSlot = latch_internal::ReaderSlot;
   static constexpr Duration kInitialDrainTimeout = 40us;
 
-  bool acquire_shared(bool may_sleep) {
+  bool acquire_shared(LatchWait wait) {
     using latch_internal::reader_thread;
     if (reader_thread.scope_count == 0) return true;
     ReaderSlot& slot = slots_[reader_thread.slot_index];
@@ -116,14 +135,14 @@ class SharedLatch {
     if (sequence % 2 == 1) return true;
     slot.sequence.store(sequence + 1);
     if (is_locked_.load()) [[unlikely]] {
-      if (!wait_for_writer(slot, may_sleep)) return false;
+      if (!wait_for_writer(slot, wait)) return false;
     }
     slot.previous_held = reader_thread.last_held;
     reader_thread.last_held = &slot;
     return true;
   }
   // Returns true if `slot` holds the latch.
-  bool wait_for_writer(ReaderSlot& slot, bool may_sleep);
+  bool wait_for_writer(ReaderSlot& slot, LatchWait wait);
 
   alignas(kCacheLineAlignment) std::atomic<bool> is_locked_ = false;
   alignas(kCacheLineAlignment) std::atomic<std::uint32_t> waiting_reader_count_ = 0;

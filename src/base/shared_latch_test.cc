@@ -83,6 +83,22 @@ TEST(SharedLatchTest, ReaderEntersDuringAWriteThatAdmitsReaders) {
   EXPECT_FALSE(latch.try_hold_shared());
 }
 
+TEST(SharedLatchTest, IsFreeOnlyDuringTheWorkBesideReaders) {
+  SharedLatch latch;
+  const auto try_read = [&] {
+    const ReadLatchScope scope;
+    return latch.try_hold_shared(LatchWait::kLong);
+  };
+  latch.lock();
+  bool has_read = false;
+  latch.run_beside_readers([&] { has_read = try_read(); });
+  EXPECT_TRUE(has_read);
+  EXPECT_FALSE(try_read());
+  latch.unlock();
+  latch.run_beside_readers([] {});
+  EXPECT_TRUE(try_read());
+}
+
 // Every thread runs until all have reached their count, so starvation or a deadlock is a timeout.
 TEST(SharedLatchTest, ExcludesWritersFromReadersThatNestInOppositeOrders) {
   struct Counters {

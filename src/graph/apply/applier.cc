@@ -32,10 +32,6 @@ void add_range_tombstones(Store& store, const Catalog& previous, TimestampMs tim
   }
 }
 
-void admit_readers(SharedLatch* latch) {
-  if (latch != nullptr) latch->admit_readers();
-}
-
 // Calls `visitor(index, dictionary)` for each string update of the edge `record`.
 template <typename Visitor>
 void visit_strings(const Store& store, const Record& record, Visitor visitor) {
@@ -121,10 +117,13 @@ bool Applier::apply_step(WorkBudget budget, SharedLatch* latch) {
   PrefetchBatch batch;
   while (budget_ > 0 && !records_.is_at_end()) {
     std::size_t count = 0;
-    while (count < kGroupSize && budget_ > 0 && !records_.is_at_end())
-      decode_next_record(decoded_records[count++], batch);
-    prefetch_group(decoded_records.first(count), batch);
-    admit_readers(latch);
+    // A third of the time. It writes only this object and the update counts of hubs.
+    const auto prepare_group = [&] {
+      while (count < kGroupSize && budget_ > 0 && !records_.is_at_end())
+        decode_next_record(decoded_records[count++], batch);
+      prefetch_group(decoded_records.first(count), batch);
+    };
+    latch != nullptr ? latch->run_beside_readers(prepare_group) : prepare_group();
     apply_group(decoded_records.first(count), latch);
     applied_count += count;
   }
@@ -289,7 +288,9 @@ void Applier::apply_group(std::span<const DecodedRecord> group, SharedLatch* lat
     }
     if (index < kDistance) continue;
     apply_record(group[index - kDistance]);
-    if ((index - kDistance + 1) % kRecordsPerAdmission == 0) admit_readers(latch);
+    const std::size_t count = index - kDistance + 1;
+    if (latch != nullptr && count % kRecordsPerAdmission == 0 && count < group.size())
+      latch->admit_readers();
   }
 }
 

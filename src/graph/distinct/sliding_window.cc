@@ -4,6 +4,7 @@
 
 #include "base/query_isolation.h"
 #include "graph/partials/list_partials.h"
+#include "graph/partials/step_lock.h"
 
 namespace epochgraph::graph_internal {
 namespace {
@@ -42,20 +43,24 @@ UndoPosition find_step_limit(const RowChangeLog& log, UndoPosition begin, UndoPo
   return limit;
 }
 
-}  // namespace
-
-void SlidingWindow::retain_changes(const DistinctRead& read) {
-  ListPartials& partials = find_partials(read);
-  const std::scoped_lock lock(partials.mutex);
+// These two require the lock of `partials`.
+void retain_log(const DistinctRead& read, ListPartials& partials) {
   partials.record_read(read.store, read.list);
   partials.retain_log(read.store);
   read.store.partials.update_byte_count(partials);
 }
 
-bool SlidingWindow::has_changes_from(const DistinctRead& read, UndoPosition position) {
-  ListPartials& partials = find_partials(read);
-  const std::scoped_lock lock(partials.mutex);
+bool has_changes_from(const DistinctRead& read, const ListPartials& partials,
+                      UndoPosition position) {
   return partials.has_changes_from(read.store, read.scan.list.edge_type, position);
+}
+
+}  // namespace
+
+void SlidingWindow::retain_changes(const DistinctRead& read) {
+  ListPartials& partials = find_partials(read);
+  // Otherwise the first count does it.
+  if (const std::unique_lock lock = try_lock_briefly(partials.mutex)) retain_log(read, partials);
 }
 
 auto SlidingWindow::count_keys(const Request& request, WorkBudget& budget, std::uint64_t& result)
@@ -66,15 +71,21 @@ auto SlidingWindow::count_keys(const Request& request, WorkBudget& budget, std::
     budget = std::min<WorkBudget>(budget, 0);
     return Outcome::kSuspended;
   }
-  if (!lock) lock.lock();
+  if (!lock) lock = lock_or_end_step(mutex_, budget);
+  if (!lock) return Outcome::kSuspended;
   const DistinctRead& read = request.read;
   if (is_abandoned()) return Outcome::kFailed;
-  retain_changes(read);
-  if (read.state.epoch < first_epoch_ || !has_changes_from(read, read.state.end) ||
+  ListPartials& partials = find_partials(read);
+  std::unique_lock log_lock = lock_or_end_step(partials.mutex, budget);
+  if (!log_lock) return Outcome::kSuspended;
+  retain_log(read, partials);
+  if (read.state.epoch < first_epoch_ || !has_changes_from(read, partials, read.state.end) ||
       !is_retained(read, read.state.epoch, read.window.range)) {
     return Outcome::kFailed;
   }
-  if (std::exchange(is_moving_, true)) clear_multiset();
+  const bool lacks_changes = current_ && !has_changes_from(read, partials, current_->end);
+  log_lock.unlock();
+  if (std::exchange(is_moving_, true) || lacks_changes) clear_multiset();
   const std::size_t initial_byte_count = get_byte_count();
   // A condition may fail for a row that this read does not see, so only a scan reports an error.
   const Result<Outcome> moved = catch_error([&] { return move_to_read(request, budget); });
@@ -105,7 +116,6 @@ auto SlidingWindow::move_to_read(const Request& request, WorkBudget& budget) -> 
     return is_retained(read, current_->epoch, scan.times.range);
   };
   if (!current_ || !is_retained(read, current_->epoch, current_->window) ||
-      !has_changes_from(read, current_->end) ||
       !std::ranges::all_of(pending_scans_, is_scan_retained)) {
     if (++request.move_count > kMaxMoveCount) return Outcome::kFailed;
     begin_build(read);
@@ -183,8 +193,11 @@ bool SlidingWindow::run_pending_scans(const DistinctRead& read, WorkBudget& budg
 
 auto SlidingWindow::replay_changes(const DistinctRead& read, WorkBudget& budget) -> Outcome {
   ListPartials& partials = find_partials(read);
-  std::unique_lock lock(partials.mutex);
+  std::unique_lock lock = lock_or_end_step(partials.mutex, budget);
+  if (!lock) return Outcome::kSuspended;
   const auto [begin, end] = std::minmax(current_->end, read.state.end);
+  // Another reader may have trimmed the log since count_keys tested it.
+  if (!has_changes_from(read, partials, begin)) return Outcome::kFailed;
   // Each call makes progress, whatever the caller has spent already.
   const WorkBudget extra_budget = std::max(budget, kMinShiftWork) - budget;
   budget += extra_budget;

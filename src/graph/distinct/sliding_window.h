@@ -14,8 +14,6 @@
 
 namespace epochgraph::graph_internal {
 
-class ListPartials;
-
 class SlidingWindow {
  public:
   enum class Outcome : std::uint8_t { kCounted, kSuspended, kFailed };
@@ -65,8 +63,6 @@ class SlidingWindow {
   void begin_shift(const DistinctRead& read);
   // Returns true if none is left.
   bool run_pending_scans(const DistinctRead& read, WorkBudget& budget);
-  // These two lock the log. The first returns false if it lacks the changes since `position`.
-  static bool has_changes_from(const DistinctRead& read, UndoPosition position);
   // Moves by some epochs toward that of the read. kCounted means that it has made progress.
   Outcome replay_changes(const DistinctRead& read, WorkBudget& budget);
   // Updates the count of each of `keys`, and empties that.

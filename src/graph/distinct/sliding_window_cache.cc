@@ -4,6 +4,7 @@
 #include <cmath>
 
 #include "graph/distinct/sliding_window.h"
+#include "graph/partials/step_lock.h"
 
 namespace epochgraph::graph_internal {
 namespace {
@@ -88,7 +89,7 @@ void SlidingWindowCache::update_entry(Entry& entry, const DistinctRead& read) co
 }
 
 auto SlidingWindowCache::find_window(const DistinctRead& read) const -> Match {
-  const std::scoped_lock lock(mutex_);
+  const std::unique_lock lock = lock_after_spinning(mutex_);
   Entry* entry = find_entry(read);
   if (entry == nullptr) return {};
   update_entry(*entry, read);
@@ -104,7 +105,7 @@ void SlidingWindowCache::add_window(const DistinctRead& read) const {
       count_filter_bytes(read.scan) + read.get_condition_key().size() > kMaxFilterBytes) {
     return;
   }
-  const std::scoped_lock lock(mutex_);
+  const std::unique_lock lock = lock_after_spinning(mutex_);
   if (find_entry(read) != nullptr || byte_count_ >= get_max_byte_count(read.store)) return;
   auto window = std::make_shared<SlidingWindow>(read, last_catalog_epoch_);
   std::vector<Entry>& entries = lists_[ListId(read.record, read.scan.list)];

@@ -1,92 +1,17 @@
 // Several threads build and update the stored aggregates of one list beside its writer.
 #include <atomic>
+#include <future>
 #include <random>
 #include <thread>
 
-#include "base/shared_latch.h"
-#include "graph/adjacency/edge_rows.h"
-#include "graph/partials/edge_folder.h"
-#include "graph/test_partition.h"
+#include "graph/partials/step_lock.h"
+#include "graph/partials/test_folder.h"
 
 namespace epochgraph::graph_test::single_partition {
 namespace {
 
-struct AmountSum final : EdgeAggregate {
-  void merge_aggregate(const EdgeAggregate& other) override {
-    sum += static_cast<const AmountSum&>(other).sum;
-  }
-  std::size_t measure_bytes() const override { return sizeof(*this); }
-
-  std::int64_t sum = 0;
-};
-
-class AmountFolder final : public EdgeFolder {
- public:
-  AmountFolder(std::string key, bool adds_blocks)
-      : key_(std::move(key)), adds_blocks_(adds_blocks) {}
-
-  const FoldRequest* prepare_request() override { return &request_; }
-  std::unique_ptr<EdgeAggregate> create_aggregate() override {
-    return std::make_unique<AmountSum>();
-  }
-  bool try_append_key(std::string& key) override {
-    key += key_;
-    return true;
-  }
-  bool try_add_rows(const graph_internal::EdgeRows& rows, EdgeAggregate& aggregate,
-                    WorkBudget& /*budget*/) override {
-    if (!adds_blocks_) return false;
-    ++block_count;
-    for (std::size_t index = 0; index < rows.get_row_count(); ++index) {
-      evaluate_edge(EdgeView(rows.get_row(index)));
-      add_edge(aggregate);
-    }
-    return true;
-  }
-  Verdict evaluate_edge(const EdgeView& edge) override {
-    amount_ = edge.get_property(kAmount).bits;
-    return Verdict::kAccepted;
-  }
-  void add_edge(EdgeAggregate& aggregate) override {
-    static_cast<AmountSum&>(aggregate).sum += amount_;
-  }
-  bool subtract_edge(EdgeAggregate& aggregate) override {
-    static_cast<AmountSum&>(aggregate).sum -= amount_;
-    return true;
-  }
-  void exchange_dependencies(std::set<std::uint16_t>& /*dependencies*/) override {}
-  void report_aggregate(const EdgeAggregate& aggregate) override {
-    reported.merge_aggregate(aggregate);
-  }
-
-  AmountSum reported;
-  int block_count = 0;
-
- private:
-  const std::string key_;
-  const bool adds_blocks_;
-  const FoldRequest request_;
-  std::int64_t amount_ = 0;
-};
-
 // The parameter is true if the folder adds whole blocks.
-class ConcurrentFoldTest : public PartitionTest, public testing::WithParamInterface<bool> {
- protected:
-  // Releases the latch between short steps.
-  std::int64_t sum_visited_amounts(Epoch epoch, const EdgeScan& scan) {
-    std::int64_t sum = 0;
-    for (ScanCursor cursor; !cursor.is_done();) {
-      const ReadLatchScope latch_scope;
-      partition_.get_latch().hold_shared();
-      WorkBudget budget = 1000;
-      partition_.get_snapshot(epoch)->scan_edges(scan, cursor, budget, [&](const EdgeView& edge) {
-        sum += edge.get_property(kAmount).bits;
-        return true;
-      });
-    }
-    return sum;
-  }
-};
+class ConcurrentFoldTest : public FoldTest, public testing::WithParamInterface<bool> {};
 
 INSTANTIATE_TEST_SUITE_P(Blocks, ConcurrentFoldTest, testing::Bool());
 
@@ -155,6 +80,39 @@ TEST_P(ConcurrentFoldTest, ReadersAtDifferentEpochsAgreeWithScans) {
   readers.clear();
   EXPECT_GT(folded_read_count, kReaderCount * kReadCount / 2);
   EXPECT_EQ(block_count > 0, GetParam());
+}
+
+TEST_P(ConcurrentFoldTest, ReaderEndsItsStepWhileAnotherUpdatesTheTiles) {
+  for (std::int64_t id = 0; id < 4000; ++id) upsert_edge(1 + id, kHub, id, id, 1);
+  Epoch epoch = commit_epoch();
+  EdgeScan scan = make_incoming_scan(kHub);
+  for (int count = 0; count < 3; ++count) {
+    AmountFolder folder("sum", GetParam());
+    scan.folder = &folder;
+    sum_visited_amounts(epoch, scan);
+  }
+  upsert_edge(1, kHub, 0, 0, 2);
+  epoch = commit_epoch();
+
+  // Returns the number of blocked steps.
+  const auto run_second_reader = [&, scan]() mutable {
+    AmountFolder folder("sum", GetParam());
+    scan.folder = &folder;
+    ScanCursor cursor;
+    WorkBudget budget = kLargeBudget;
+    partition_.get_snapshot(epoch)->scan_edges(scan, cursor, budget,
+                                               [](const EdgeView&) { return true; });
+    EXPECT_FALSE(cursor.is_done());
+    return thread_blocked_step_count;
+  };
+  AmountFolder folder("sum", GetParam());
+  folder.on_evaluation = [&] {
+    EXPECT_EQ(std::async(std::launch::async, run_second_reader).get(), 1);
+  };
+  scan.folder = &folder;
+  EXPECT_EQ(sum_visited_amounts(epoch, scan), 0);
+  EXPECT_EQ(folder.reported.sum, 4001);
+  EXPECT_EQ(folder.evaluation_count, 2);
 }
 
 }  // namespace

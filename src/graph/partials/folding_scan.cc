@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "graph/partials/block_folder.h"
+#include "graph/partials/step_lock.h"
 #include "graph/partials/tile_reader.h"
 
 namespace epochgraph::graph_internal {
@@ -112,7 +113,8 @@ class FoldingScan {
       budget = std::min<WorkBudget>(budget, 0);
       return step;
     }
-    if (!lock) lock.lock();
+    if (!lock) lock = lock_or_end_step(partials_.mutex, budget);
+    if (!lock) return step;
     const absl::Cleanup update_byte_count = [&] { cache.update_byte_count(partials_); };
     partials_.record_read(read_.store, read_.list);
     const bool has_spare_memory = cache.has_spare_memory(read_.store);
@@ -124,7 +126,7 @@ class FoldingScan {
     if (partials_.dead_row_finder.find_dead_rows(read_.store, list_id_, read_.list.tree,
                                                  tile_set->epoch_end, partials_.log, budget) &&
         updater.apply_changes(partials_.log, budget)) {
-      step = TileReader(read_, *tile_set, updater, partials_.log, *excluded_rows_, budget)
+      step = TileReader(read_, *tile_set, updater, partials_, *excluded_rows_, budget)
                  .read_tiles(position, has_spare_memory);
     }
     read_.scan.folder->exchange_dependencies(tile_set->dependencies);
@@ -263,7 +265,8 @@ bool fold_list(FoldedScan& read, BlockFolder& block_folder, bool is_resumed, Edg
   if (partials == nullptr) key = find_key();
   if (!key) return is_done;
   if (partials == nullptr) partials = &cache.find_or_add_list(list_id);
-  const std::lock_guard lock(partials->mutex);
+  const std::unique_lock lock = try_lock_briefly(partials->mutex);
+  if (!lock) return is_done;  // A later scan is recorded instead.
   partials->record_read(read.store, read.list);
   partials->record_scan(*key);
   cache.update_byte_count(*partials);

@@ -1,6 +1,7 @@
 #include "graph/partials/partial_cache.h"
 
 #include "graph/partials/list_partials.h"
+#include "graph/partials/step_lock.h"
 #include "graph/store.h"
 
 namespace epochgraph::graph_internal {
@@ -16,13 +17,13 @@ PartialCache::PartialCache() = default;
 PartialCache::~PartialCache() = default;
 
 ListPartials* PartialCache::find_list(const ListId& list_id) const {
-  const std::lock_guard lock(mutex_);
+  const std::unique_lock lock = lock_after_spinning(mutex_);
   const auto found = lists_.find(list_id);
   return found != lists_.end() ? found->second.get() : nullptr;
 }
 
 ListPartials& PartialCache::find_or_add_list(const ListId& list_id) const {
-  const std::lock_guard lock(mutex_);
+  const std::unique_lock lock = lock_after_spinning(mutex_);
   if (const auto found = lists_.find(list_id); found != lists_.end()) return *found->second;
   ListPartials& partials = *lists_.emplace(list_id, std::make_unique<ListPartials>()).first->second;
   queue_.push_back(list_id);

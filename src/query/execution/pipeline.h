@@ -9,6 +9,7 @@
 #include <cstdint>
 #include <span>
 
+#include "base/shared_latch.h"
 #include "query/execution/evaluator.h"
 #include "query/execution/row_forwarder.h"
 #include "query/execution/row_scheduler.h"
@@ -29,8 +30,8 @@ class Pipeline {
   // Until the next start(), a row with a long evaluation continues on the coordinator. Only for the
   // stage that the coordinator is running.
   void forward_long_rows() { forwards_long_rows_ = true; }
-  // run then returns false instead of waiting for a writer. See LocalPartitions::try_latch.
-  void pause_at_latches() { pauses_at_latches_ = true; }
+  // run returns false once it has waited this long for a writer. See LocalPartitions::try_latch.
+  void set_latch_wait(LatchWait wait) { latch_wait_ = wait; }
   void replace_sink(Sink* sink) { sink_ = sink; }
   void clear();
 
@@ -121,7 +122,7 @@ class Pipeline {
   Sink* sink_ = nullptr;
   bool forwards_long_rows_ = false;
   bool uses_batches_ = false;
-  bool pauses_at_latches_ = false;
+  LatchWait latch_wait_ = LatchWait::kLong;
   // The last expression that was too long, and for how many consecutive rows.
   const PlanExpression* long_expression_ = nullptr;
   std::uint32_t long_row_count_ = 0;

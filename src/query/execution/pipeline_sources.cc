@@ -39,8 +39,10 @@ bool Pipeline::run(std::uint32_t first_index) {
     if (queue == nullptr) break;
     if (context_.budget <= 0 || !scheduler_.prefetch_rows(*queue)) return false;
     const ReadLatchScope latch_scope;
-    if (pauses_at_latches_ && !context_.partitions->try_latch(queue->get_next_partition()))
+    if (context_.partitions != nullptr &&
+        !context_.partitions->try_latch(queue->get_next_partition(), latch_wait_)) {
       return false;
+    }
     context_.charge_work(kRowCost);
     queue->load_next_row(frame_);
     enqueued_count_ = 0;

@@ -3,6 +3,7 @@
 #include "base/codec.h"
 #include "base/query_isolation.h"
 #include "cypher/value/zone_usage.h"
+#include "graph/partials/step_lock.h"
 #include "graph/partials/warming_schedule.h"
 #include "model/value_limits.h"
 #include "query/execution/group_table.h"
@@ -78,7 +79,9 @@ class FragmentExecution::Implementation final : public PipelineHost {
       const WorkBudget step_budget = std::min(remaining_budget_, kPageCheckInterval);
       context_.begin_slice(step_budget);
       const std::uint64_t warming_request_count = thread_warming_request_count;
+      const std::uint64_t blocked_step_count = thread_blocked_step_count;
       run_guarded([&] { run_step(); });
+      if (thread_blocked_step_count != blocked_step_count) partitions_.mark_blocked();
       requests_warming_ |= thread_warming_request_count != warming_request_count;
       remaining_budget_ -= step_budget - context_.budget;
       if (!is_done_ && pipeline_.get_scheduler().is_stalled()) return true;
@@ -205,7 +208,7 @@ class FragmentExecution::Implementation final : public PipelineHost {
     sink_ = start_sink(stage);
     pipeline_.start(stage, sink_);
     pipeline_.forward_long_rows();
-    pipeline_.pause_at_latches();
+    pipeline_.set_latch_wait(LatchWait::kBrief);
     if (next_stage_ != nullptr && stage.grouped_scan) start_group_selector(stage);
     reply_.push_back(static_cast<char>(ReplyKind::kRows));
     page_bytes_ = header.page_bytes;

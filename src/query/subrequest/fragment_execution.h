@@ -72,7 +72,7 @@ class FragmentExecution {
   bool is_done() const;
   // The work of the last run(), in the units of its budget, which it may exceed.
   WorkBudget get_slice_work() const;
-  // True if the last run ended early, at a partition that a writer has latched.
+  // True if the last run ended early, at data that another thread has locked.
   bool is_blocked() const;
   // After run() returned true. Null unless this replica cannot serve the sub-request although
   // another may: it lacks an index or the fragment of a split node, or compiles another plan.

@@ -37,14 +37,15 @@ class LocalPartitions {
   }
   // Holds the latch as find_snapshot does. If it returns false, a writer has the latch, and the
   // caller ends the slice as if its budget were spent.
-  bool try_latch(PartitionId partition) {
+  bool try_latch(PartitionId partition, LatchWait wait) {
     const Entry& entry = get_entry(partition);
-    if (entry.partition == nullptr || entry.latch->try_hold_shared()) return true;
-    is_blocked_ = true;
+    if (entry.partition == nullptr || entry.latch->try_hold_shared(wait)) return true;
+    mark_blocked();
     return false;
   }
-  // True if try_latch has returned false in this slice.
+  // True if a read of this slice has met a writer, or a reader that excludes it.
   bool is_blocked() const { return is_blocked_; }
+  void mark_blocked() { is_blocked_ = true; }
   void begin_slice() { is_blocked_ = false; }
 
   // Like find_snapshot. Requires has_snapshot(partition).

@@ -1,5 +1,8 @@
 #include "query/subrequest/local_subqueries.h"
+
 #include <absl/cleanup/cleanup.h>
+
+#include "query/subrequest/local_partitions.h"
 
 namespace epochgraph {
 namespace {
@@ -47,7 +50,12 @@ std::optional<Value> LocalSubqueries::try_subquery(std::uint32_t subplan_index) 
     pipeline_.push_row(0);
     is_finished = (pipeline_.run() && !has_left_server_) || output_.is_complete();
   }
-  if (!is_finished) return std::nullopt;
+  if (!is_finished) {
+    // The subqueries of the following rows would probably meet the same writer.
+    if (context_.partitions->is_blocked())
+      context_.budget = std::min<WorkBudget>(context_.budget, 0);
+    return std::nullopt;
+  }
   result_.reset(1);
   while (!output_.build_results(result_)) {
     // kMaxWork has bounded the rows.

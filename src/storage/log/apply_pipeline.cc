@@ -6,6 +6,8 @@ namespace {
 // About 40 records. The main loop and the replica's background work wait for one step.
 constexpr WorkBudget kStepBudget = 2'000;
 constexpr WorkBudget kStepCost = 50;
+// Longer than the delay after which a suspended read is tried again.
+constexpr Duration kReaderTurn = 50us;
 
 }  // namespace
 
@@ -50,17 +52,26 @@ bool ApplyPipeline::finish_task(ApplyTask& task) {
   return --task.unfinished_count == 0;
 }
 
-bool ApplyPipeline::run_tasks(WorkBudget budget, absl::FunctionRef<void()> on_epoch_applied) {
+bool ApplyPipeline::run_tasks(WorkBudget budget, Duration spin_timeout,
+                              absl::FunctionRef<void()> on_epoch_applied) {
   // Those that wait for readers or for memory. They are tried again after the next other task.
   std::vector<ApplyTask*> unfinished_tasks;
+  Duration spin_time{};  // Since the last step.
   while (budget > 0) {
     ApplyTask* const task = take_task();
-    if (task == nullptr) break;
+    if (task == nullptr) {
+      if (unfinished_tasks.empty() || is_waiting_for_memory_ || spin_time >= spin_timeout) break;
+      spin_until([] { return false; }, kReaderTurn);
+      spin_time += kReaderTurn;
+      return_tasks(unfinished_tasks);
+      continue;
+    }
     StepResult result = StepResult::kProgressed;
     while (result == StepResult::kProgressed && budget > 0) {
       const WorkBudget previous_work = thread_charged_work;
       record_work(kStepCost);
       result = run_step(task->application);
+      if (result != StepResult::kBlocked) spin_time = {};
       budget -= thread_charged_work - previous_work;
     }
     if (result != StepResult::kDone) {
@@ -99,7 +110,7 @@ ApplyPipeline::StepResult ApplyPipeline::run_step(EpochApplication& application)
   if (application.is_done() || partition->needs_region())
     replica.publish_maintenance_needs(replica_set_.get_maintenance_limits());
   if (application.is_done()) return StepResult::kDone;
-  return has_suspended_reader ? StepResult::kBlocked : StepResult::kProgressed;
+  return has_suspended_reader ? StepResult::kYielded : StepResult::kProgressed;
 }
 
 }  // namespace epochgraph::storage

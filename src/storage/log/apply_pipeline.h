@@ -44,8 +44,10 @@ class ApplyPipeline {
   // Tasks with equal `queue_index` belong to one replica, and run in the order of submission.
   void submit_tasks(std::span<ApplyTask* const> tasks);
   // Runs steps until `budget` is spent or no replica can proceed, and returns true in the first
-  // case. Calls `on_epoch_applied` after the last task of an epoch.
-  bool run_tasks(WorkBudget budget, absl::FunctionRef<void()> on_epoch_applied);
+  // case. If only readers are in the way, it first tries again for up to `spin_timeout`. Calls
+  // `on_epoch_applied` after the last task of an epoch.
+  bool run_tasks(WorkBudget budget, Duration spin_timeout,
+                 absl::FunctionRef<void()> on_epoch_applied);
 
   Backlog get_backlog() const;
   // While this is true, no step that allocates memory runs.
@@ -53,7 +55,7 @@ class ApplyPipeline {
   void end_memory_wait() { is_waiting_for_memory_ = false; }
 
  private:
-  enum class StepResult : std::uint8_t { kProgressed, kBlocked, kDone };
+  enum class StepResult : std::uint8_t { kProgressed, kYielded, kBlocked, kDone };
 
   struct QueuedTask {
     std::uint64_t sequence = 0;

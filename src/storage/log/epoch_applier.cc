@@ -18,6 +18,9 @@ constexpr std::size_t kBytesPerThread = 64 << 10;
 constexpr std::size_t kMaxThreadCount = 16;
 constexpr std::size_t kMaxSubmittedEpochCount = 32;
 constexpr Duration kLatchRetryDelay = 50us;
+// A thread that ends its run continues only after two wake-ups, which take a millisecond on a busy
+// host. So it does that only for a reader that is probably preempted.
+constexpr Duration kThreadSpinTimeout = 300us;
 // Each recorded result causes a report, so those of an epoch are recorded together until then.
 constexpr Duration kLateEpochDelay = 10ms;
 
@@ -51,7 +54,7 @@ void EpochApplier::apply_queued_epochs() {
   bool has_advanced = record_results();
   submit_epochs();
   if (!queue_.empty() && !retry_timer_.is_running() && should_apply_on_loop()) {
-    const bool has_spent_budget = pipeline_->run_tasks(kLoopBudget, [] {});
+    const bool has_spent_budget = pipeline_->run_tasks(kLoopBudget, {}, [] {});
     const std::size_t queued_count = queue_.size();
     has_advanced |= record_results();
     const bool has_progressed = has_spent_budget || queue_.size() < queued_count;
@@ -86,9 +89,11 @@ void EpochApplier::start_threads() {
     ++context_.metrics.apply_thread_run_count;
     run_for_result(
         context_.loop, WorkerQueue::kReplica,
-        [pipeline = pipeline_, &loop = context_.loop, notification = scope_.wrap_task([this] {
-          apply_queued_epochs();
-        })] { return pipeline->run_tasks(kThreadBudget, [&] { loop.post_task(notification); }); },
+        [pipeline = pipeline_, &loop = context_.loop,
+         notification = scope_.wrap_task([this] { apply_queued_epochs(); })] {
+          return pipeline->run_tasks(kThreadBudget, kThreadSpinTimeout,
+                                     [&] { loop.post_task(notification); });
+        },
         scope_.wrap_task([this](bool has_spent_budget) {
           --thread_count_;
           handle_run_end(has_spent_budget);

@@ -26,6 +26,27 @@ TEST_F(EpochApplierTest, ReplicaDoesNotWaitForAnotherOneWithASlowReader) {
   expect_correct_state(kServer);
 }
 
+TEST_F(EpochApplierTest, ThreadContinuesAfterTheTurnOfSuspendedReaders) {
+  start_cluster();
+  run_workload(3);
+  const auto count_thread_runs = [&] {
+    const double initial_count = get_metric(kServer, "storage_parallel_apply_rounds_total");
+    append_edges(2000);
+    EXPECT_TRUE(wait_until_durable(kServer));
+    return get_metric(kServer, "storage_parallel_apply_rounds_total") - initial_count;
+  };
+  const double uncontended_count = count_thread_runs();
+  ASSERT_GT(uncontended_count, 0);
+  for (const PartitionId partition : {PartitionId(0), PartitionId(1)}) {
+    SharedLatch& latch = find_replica(kServer, partition).get_partition().get_latch();
+    const std::lock_guard lock(latch);
+    const ReadLatchScope scope;
+    ASSERT_FALSE(latch.try_hold_shared());
+  }
+  EXPECT_EQ(count_thread_runs(), uncontended_count);
+  expect_correct_state(kServer);
+}
+
 TEST_F(EpochApplierTest, OnlyLargeEpochsLeaveTheLoop) {
   start_cluster();
   run_workload(20);

@@ -99,6 +99,56 @@ TEST_F(ReadServiceTest, ServesOtherReadsWhileAPartitionIsLatched) {
   }
 }
 
+TEST_F(ReadServiceTest, RetriesOneOfTheReadsThatWaitForALatch) {
+  constexpr int kReadCount = 200;
+  start_cluster();
+  run_workload(3);
+  std::unique_lock lock(find_replica(kServer, PartitionId()).get_partition().get_latch());
+  std::vector<std::uint64_t> ids(kReadCount);
+  for (std::uint64_t& id : ids) id = send_read(kServer, {.epoch = log_.closed_epoch});
+  simulator_.scheduler.run_for(5ms);
+  const double count = get_metric(kServer, "storage_suspended_reads_total");
+  EXPECT_GT(count, kReadCount);
+  EXPECT_LE(count, kReadCount + 5ms / 30us);
+  lock.unlock();
+  for (const std::uint64_t id : ids) EXPECT_EQ(wait_for_reply(id).status, ReadStatus::kOk);
+}
+
+// The test's thread also runs the server, so a read that slept would never return.
+TEST_F(ReadServiceTest, LeavesASubqueryThatMeetsAWriterToTheCoordinator) {
+  start_cluster();
+  run_workload(3);
+  const QueryPlanPtr plan = *compile_plan(
+      "MATCH (a:Item {id: 0}) RETURN COUNT { (a)-[:LINK]->(b) WHERE b.weight IS NULL OR "
+      "b.weight <> -1 }",
+      std::make_shared<Catalog>(log_.catalog), {});
+  SharedLatch& latch =
+      find_replica(kServer, PartitionId(1 - get_hub_partition().value)).get_partition().get_latch();
+  // Returns the result, and the number of sub-requests.
+  const auto run_query = [&](std::unique_lock<SharedLatch> first_read_lock) {
+    QueryExecution query(settings_.query);
+    query.start(plan, {}, {log_.closed_epoch});
+    std::size_t request_count = 0;
+    while (query.run(100'000) == ExecutionState::kWaiting) {
+      std::vector<std::pair<std::uint32_t, std::uint64_t>> ids;
+      for (const auto& request : query.get_new_requests()) {
+        ids.emplace_back(request.id, send_read(kServer, {.partition = request.partition,
+                                                         .epoch = log_.closed_epoch,
+                                                         .payload = request.bytes}));
+      }
+      for (const auto& [id, read_id] : ids) query.add_reply(id, wait_for_reply(read_id).payload);
+      request_count += ids.size();
+      first_read_lock = {};
+    }
+    return std::pair(query.get_result().values.at(0).get_int(), request_count);
+  };
+  const auto [expected_count, usual_request_count] = run_query({});
+  const auto [edge_count, request_count] = run_query(std::unique_lock(latch));
+  EXPECT_GT(expected_count, 0);
+  EXPECT_EQ(edge_count, expected_count);
+  EXPECT_GT(request_count, usual_request_count);
+}
+
 TEST_F(ReadServiceTest, HoldsReadUntilItsEpochIsApplied) {
   start_cluster();
   const std::uint64_t id =

@@ -1,0 +1,143 @@
+// Reads of a busy list at epochs that are older than its tiles.
+#include <random>
+
+#include "graph/partials/test_folder.h"
+
+namespace epochgraph::graph_test::single_partition {
+namespace {
+
+// The log of such a list holds over 10,000 changes.
+constexpr int kLongListLength = 50'000;
+constexpr int kNeighborCount = 997;
+
+// The parameter is true if the ids are wide, so that the list is ordered by time and not by id.
+class TileVersionsTest : public FoldTest, public testing::WithParamInterface<bool> {
+ protected:
+  void create_list(int edge_count) {
+    while (edge_count_ < edge_count) write_edge(edge_count_++);
+    commit_epoch();
+  }
+
+  std::int64_t get_edge_id(std::int64_t index) const {
+    return GetParam() ? (std::int64_t{1} << 60) + index : index;
+  }
+  std::int64_t draw_below(std::int64_t limit) {
+    return static_cast<std::int64_t>(random_() % limit);
+  }
+  void write_edge(std::int64_t index, TimestampMs time_shift = 0) {
+    upsert_edge(1 + index % kNeighborCount, kHub, get_edge_id(index), index + time_shift,
+                draw_below(1000));
+  }
+  void write_random_changes(int count) {
+    for (; count > 0; --count) {
+      const std::int64_t index = draw_below(edge_count_);
+      switch (count % 4) {
+        case 0:
+          write_edge(edge_count_++);
+          break;
+        case 1:
+          delete_edge(1 + index % kNeighborCount, kHub, get_edge_id(index));
+          break;
+        default:
+          write_edge(index);
+      }
+    }
+  }
+
+  // Compares a fold of the times from `begin` to `end` with a scan.
+  void verify_fold(AmountFolder& folder, Epoch epoch, TimestampMs begin, TimestampMs end,
+                   WorkBudget step_budget, const Scalar& excluded_id) {
+    const PropertyFilter window{kAt, {Scalar::make_timestamp(begin), Scalar::make_timestamp(end)}};
+    EdgeScan scan = make_incoming_scan(kHub);
+    scan.filters = {&window, 1};
+    const std::int64_t expected = sum_visited_amounts(epoch, scan, kLargeBudget, excluded_id);
+    folder.request.excluded_edges = {{excluded_id, {}}};
+    scan.folder = &folder;
+    const std::int64_t visited_sum = sum_visited_amounts(epoch, scan, step_budget, excluded_id);
+    EXPECT_EQ(visited_sum + folder.reported.sum, expected)
+        << "at epoch " << epoch.value << ", from " << begin << " to " << end;
+  }
+
+  // Returns the evaluations of a read whose window moves with `epoch`.
+  int count_evaluations(Epoch epoch) {
+    AmountFolder folder("sum", false);
+    const auto shift = static_cast<TimestampMs>(epoch.value / 8);
+    verify_fold(folder, epoch, 2000 + shift, kLongListLength - 2000 + shift, kLargeBudget,
+                Scalar::make_int(get_edge_id(draw_below(edge_count_))));
+    folded_count_ += folder.reported.sum > 0 ? 1 : 0;
+    return folder.evaluation_count;
+  }
+  // Applies epochs and reads the newest. Returns the evaluations that the tiles need to follow.
+  int advance_tiles(int epoch_count) {
+    int evaluation_count = 0;
+    for (; epoch_count > 0; --epoch_count) {
+      write_random_changes(100);
+      evaluation_count += count_evaluations(commit_epoch());
+    }
+    return evaluation_count;
+  }
+
+  std::mt19937 random_{1};
+  std::int64_t edge_count_ = 0;
+  int folded_count_ = 0;
+};
+
+INSTANTIATE_TEST_SUITE_P(TimeOrder, TileVersionsTest, testing::Bool());
+
+TEST_P(TileVersionsTest, LateReadsShareTheirCorrections) {
+  constexpr int kEpochCount = 20;
+  constexpr int kReadCount = 200;
+  create_list(kLongListLength);
+  advance_tiles(3);
+  const int update_cost = advance_tiles(kEpochCount);
+  int read_cost = 0;
+  folded_count_ = 0;
+  for (int count = 0; count < kReadCount; ++count)
+    read_cost += count_evaluations(partition_.get_applied_epoch() - draw_below(kEpochCount));
+  // Without versions, each read reverts half of the changes on average.
+  EXPECT_LT(read_cost, 4 * update_cost);
+  EXPECT_EQ(folded_count_, kReadCount);
+}
+
+TEST_P(TileVersionsTest, VersionReachesADistantEpochInSeveralReads) {
+  create_list(kLongListLength);
+  advance_tiles(3);
+  const Epoch epoch = partition_.get_applied_epoch();
+  advance_tiles(60);
+  EXPECT_GT(count_evaluations(epoch), 4096);
+  for (int count = 0; count < 4; ++count) count_evaluations(epoch);
+  folded_count_ = 0;
+  EXPECT_LE(count_evaluations(epoch), 1);  // The excluded edge.
+  EXPECT_EQ(folded_count_, 1);
+}
+
+TEST_P(TileVersionsTest, FoldsEqualScansInARandomHistory) {
+  create_list(10'000);
+  constexpr int kEpochCount = 100;
+  constexpr int kReadsPerEpoch = 12;
+  for (int round = 0; round < kEpochCount; ++round) {
+    write_random_changes(static_cast<int>(draw_below(80)));
+    if (round % 3 == 0) write_edge(draw_below(edge_count_), draw_below(400) - 200);
+    if (round % 5 == 0) delete_node(1 + draw_below(kNeighborCount));
+    const Epoch applied = commit_epoch();
+    if (applied.value > 12) partition_.advance_horizon(applied - 12);
+    partition_.run_maintenance_step(2000);
+    for (int count = 0; count < kReadsPerEpoch; ++count) {
+      const std::int64_t age = draw_below(
+          1 + applied.value - std::max<std::uint64_t>(partition_.get_horizon().value, 1));
+      AmountFolder folder("sum", count % 2 == 0);
+      if (count % 5 == 0) folder.irremovable_amount = draw_below(1000);
+      // Nearly equal windows share key ranges, on either side of their bounds.
+      const TimestampMs begin = 2000 * draw_below(2) + 1000 + draw_below(200);
+      const TimestampMs end = 8000 * draw_below(2) + 3000 + draw_below(200);
+      verify_fold(folder, count == 0 ? applied : applied - age, begin, end,
+                  count % 4 == 3 ? 1 + draw_below(500) : kLargeBudget,
+                  Scalar::make_int(get_edge_id(draw_below(edge_count_))));
+      folded_count_ += folder.reported.sum > 0 && count % 2 == 1 ? 1 : 0;
+    }
+  }
+  EXPECT_GT(folded_count_, kEpochCount * kReadsPerEpoch / 4);
+}
+
+}  // namespace
+}  // namespace epochgraph::graph_test::single_partition
