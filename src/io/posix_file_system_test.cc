@@ -27,6 +27,21 @@ TEST(PosixFileSystemTest, ReadsWritesAndTruncates) {
   EXPECT_EQ(*file->get_size(), 3);
 }
 
+// The file is large enough for direct I/O, which ends with the read of an earlier offset.
+TEST(PosixFileSystemTest, ReadsLargeFileAfterSequentialHint) {
+  constexpr std::uint64_t kFileBytes = (std::uint64_t{256} << 20) + 3;
+  const TemporaryDirectory directory;
+  PosixFileSystem file_system;
+  const auto file =
+      get_or_throw(file_system.open_file(directory.get_path("file"), OpenMode::kCreate));
+  ASSERT_TRUE(file->write_at(1, "first"));
+  ASSERT_TRUE(file->write_at(kFileBytes - 4, "last"));
+  file->begin_sequential_read();
+  EXPECT_EQ(*file->read_at(1, 5), "first");
+  EXPECT_EQ(*file->read_at(kFileBytes - 4, SIZE_MAX), "last");
+  EXPECT_EQ(*file->read_at(2, 4), "irst");
+}
+
 // Only a sync opens the parent.
 TEST(PosixFileSystemTest, SyncsTheParentOfAnExistingDirectory) {
   const TemporaryDirectory directory;

@@ -3,6 +3,7 @@
 
 #include <random>
 
+#include "graph/replay/sharded_applier.h"
 #include "graph/test_support.h"
 #include "model/edge_isolation_cost.h"
 
@@ -146,6 +147,23 @@ TEST_P(WideningTest, MergesKeepTheCheckpointOfAnEarlierEpochWithinItsEstimate) {
     upsert_edge(index, score_count_, /*is_null=*/true);
   collect_garbage(horizon);
   EXPECT_LE(count_checkpoint_bytes(limited_, horizon), estimate);
+}
+
+TEST_P(WideningTest, RowsStayIsolatedIfReplayDividesTheirNode) {
+  for (std::int64_t index = 50; index < kEdgeCount; index += 101) upsert_edge(index, score_count_);
+  collect_garbage();
+  const Epoch epoch = limited_.get_applied_epoch();
+  const std::unique_ptr<Partition> replayed = *load_checkpoint(write_checkpoint(limited_, epoch));
+  const std::uint64_t old_bytes = replayed->estimate_checkpoint_bytes();
+  for (std::int64_t count = 0; count < kEdgeCount; ++count) upsert_edge(0, 0);
+  const ReplayedEpoch next{epoch + 1, static_cast<TimestampMs>(epoch.value), nullptr, records_};
+  ShardedApplier applier(*replayed, {.shard_count = 4});
+  applier.apply_epochs({&next, 1});
+  applier.finish_replay();
+  EXPECT_EQ(applier.get_division_count(), 2U);
+  EXPECT_LE(replayed->estimate_checkpoint_bytes(), old_bytes * 3 / 2);
+  commit_epoch();
+  EXPECT_EQ(hash_graph(*replayed, next.epoch), hash_graph(limited_, next.epoch));
 }
 
 TEST_P(WideningTest, ContentsDoNotDependOnTheAllowance) {

@@ -42,6 +42,25 @@ TEST(PropertyIndex, RangeIsNarrowBehindALongCommonPrefix) {
   EXPECT_EQ(count_keys(prefix + "0", prefix + "2"), 20'000U);
 }
 
+// Enough of them for a sort on several threads.
+TEST(PropertyIndex, AddsStagedValuesWhileMemoryLasts) {
+  constexpr std::uint64_t kValueCount = 1'100'000;
+  PropertyIndex index(ScalarType::kInt);
+  for (std::uint64_t number = 0; number < kValueCount; ++number) {
+    const auto value = static_cast<std::int64_t>(number * 7919 % kValueCount);
+    index.stage_value(Scalar::make_int(value), make_node(number));
+  }
+  std::uint64_t charged_bytes = 0;
+  EXPECT_FALSE(index.add_staged_values(
+      [&](std::uint64_t byte_count) { return (charged_bytes += byte_count) < 30 * kValueCount; }));
+  const auto count_keys = [&](std::int64_t lowest, std::int64_t highest) {
+    return read_range(index, {Scalar::make_int(lowest), Scalar::make_int(highest)}).size();
+  };
+  // The keys were added in order, also across the middle.
+  EXPECT_EQ(count_keys(549'000, 550'999), 2000U);
+  EXPECT_EQ(count_keys(kValueCount - 1000, kValueCount), 0U);
+}
+
 TEST(PropertyIndex, RangesFindEveryRetainedString) {
   std::mt19937 random(1);
   const auto draw_text = [&] {

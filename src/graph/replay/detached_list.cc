@@ -2,7 +2,6 @@
 
 #include <algorithm>
 #include <functional>
-#include <numeric>
 
 #include "graph/adjacency/edge_branch.h"
 #include "graph/checkpoint/checkpoint_format.h"
@@ -16,25 +15,24 @@ namespace {
 class ListRewriter {
  public:
   ListRewriter(Store& store, const DetachedList& source)
-      : store_(store),
-        layout_(store.layouts[source.key.edge_type.value]),
-        row_(layout_.get_column_count()) {
+      : store_(store), time_column_(store.layouts[source.key.edge_type.value].time_column) {
     NodeRecord* record = store.find_live_node(NodeRole::kOwned, source.node);
     AdjacencyList& list = store.ensure_list(NodeRole::kOwned, record, source.key);
     loader_.begin_list(*record, list);
-    rows_.reset_rows(row_.size(), layout_.time_column);
   }
 
   void add_row(const EdgeBlock& block, std::size_t index) {
-    block.decode_row(index, row_);
-    const std::size_t row_count = rows_.get_row_count();
-    rows_.insert_row(row_count, row_);
-    source_offsets_[row_count + 1] =
-        source_offsets_[row_count] + block.get_size() / block.get_row_count();
-    if (row_count + 1 == get_max_row_count(row_.size()) ||
-        source_offsets_[row_count + 1] >= kTargetBlockBytes) {
+    const std::size_t column_count = block.get_column_count();
+    if (row_count_ >= get_max_row_count(std::max(max_column_count_, column_count)) ||
+        source_bytes_ >= kTargetBlockBytes) {
       flush_rows();
     }
+    Row& row = rows_[row_count_++];
+    row.cells.resize(column_count);
+    block.decode_row(index, row.cells);
+    row.source_bytes = block.get_size() / block.get_row_count();
+    source_bytes_ += row.source_bytes;
+    max_column_count_ = std::max(max_column_count_, column_count);
   }
 
   void finish_list() {
@@ -45,34 +43,61 @@ class ListRewriter {
  private:
   static constexpr std::size_t kTargetBlockBytes = kPageBytes * 7 / 8;
 
+  struct Row {
+    EdgeRow cells;
+    std::size_t source_bytes = 0;  // Its share of the block that it comes from.
+  };
+
   void flush_rows() {
-    if (rows_.get_row_count() > 0) append_blocks(0, rows_.get_row_count());
-    rows_.reset_rows(row_.size(), layout_.time_column);
+    append_blocks(std::span(rows_).first(row_count_));
+    row_count_ = max_column_count_ = source_bytes_ = 0;
+  }
+
+  // The block has only the columns that the blocks of `rows` had.
+  EdgeBlock* encode_rows(std::span<const Row> rows) {
+    std::size_t column_count = 0;
+    for (const Row& row : rows) column_count = std::max(column_count, row.cells.size());
+    buffer_.reset_rows(column_count, time_column_);
+    buffer_.insert_rows(0, rows.size());
+    for (std::size_t index = 0; index < rows.size(); ++index) {
+      for (std::size_t column = 0; column < column_count; ++column)
+        buffer_.set_cell(index, column, get_row_cell(rows[index].cells, column));
+    }
+    return EdgeBlock::create_block(buffer_, 0, rows.size(), store_.arena);
   }
 
   // A row that is far wider than its neighbors stays isolated.
-  void append_blocks(std::size_t begin, std::size_t end) {
-    EdgeBlock* block = EdgeBlock::create_block(rows_, begin, end, store_.arena);
-    const std::size_t source_bytes = source_offsets_[end] - source_offsets_[begin];
-    const std::size_t max_bytes =
-        source_bytes + source_bytes / 2 +
-        compute_isolation_block_bytes(block->get_column_count() - kLeadingColumnCount);
+  void append_blocks(std::span<const Row> rows) {
+    if (rows.empty()) return;
+    EdgeBlock* block = encode_rows(rows);
+    std::size_t source_bytes = 0;
+    for (const Row& row : rows) source_bytes += row.source_bytes;
+    const bool is_widened =
+        block->get_size() >
+        source_bytes * 3 / 2 +
+            compute_isolation_block_bytes(block->get_column_count() - kLeadingColumnCount);
     const bool is_oversized =
-        end - begin > kMinFullBlockRowCount && Arena::get_capacity(block->get_size()) >= kPageBytes;
-    if (end - begin == 1 || (block->get_size() <= max_bytes && !is_oversized))
-      return loader_.append_block(block);
+        rows.size() > kMinFullBlockRowCount && Arena::get_capacity(block->get_size()) >= kPageBytes;
+    if (rows.size() == 1 || (!is_widened && !is_oversized)) return loader_.append_block(block);
     EdgeBlock::free_block(block, store_.arena);
-    append_blocks(begin, std::midpoint(begin, end));
-    append_blocks(std::midpoint(begin, end), end);
+    const auto widest = std::ranges::max_element(rows, {}, &Row::source_bytes);
+    const bool is_outlier = widest->source_bytes * rows.size() > 2 * source_bytes;
+    const auto begin = is_outlier ? widest : rows.begin() + std::ssize(rows) / 2;
+    const auto end = is_outlier ? begin + 1 : begin;
+    append_blocks({rows.begin(), begin});
+    append_blocks({begin, end});
+    append_blocks({end, rows.end()});
   }
 
   Store& store_;
-  const RowLayout& layout_;
+  const std::size_t time_column_;
   ListLoader loader_{store_, kCheckpointVersion};
-  EdgeRow row_;
-  RowBuffer rows_;
-  // The bytes that the first rows of `rows_` took in their blocks, by their number.
-  std::array<std::size_t, kMaxBlockRowCount + 1> source_offsets_{};
+  std::vector<Row> rows_ = std::vector<Row>(kMaxBlockRowCount);
+  RowBuffer buffer_;
+  // These three describe the rows since the last flush_rows.
+  std::size_t row_count_ = 0;
+  std::size_t max_column_count_ = 0;
+  std::size_t source_bytes_ = 0;
 };
 
 struct RowCursor {
