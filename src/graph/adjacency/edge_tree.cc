@@ -37,6 +37,12 @@ bool try_grow(WideningAllowance* allowance, std::size_t paid_bytes, std::size_t 
          allowance->try_take_bytes(new_bytes - paid_bytes);
 }
 
+// The checksum reads the whole block, but only after the header with its size has arrived.
+const EdgeBlock* load_block(EdgeTree tree) {
+  tree.prefetch_root();
+  return tree.get_block();
+}
+
 bool is_indexed_block(EdgeTree tree) {
   return !tree.is_branch() && tree.get_unverified_block()->undo.is_indexed != 0;
 }
@@ -56,7 +62,7 @@ BlockSearchResult find_block(EdgeTree tree, const EdgeKey& key) {
 
 BlockSearchResult find_block(EdgeTree tree, const EdgeKey& begin, const EdgeKey& end,
                              std::span<const CellFilter> filters) {
-  if (!tree.is_branch()) return {tree.get_block()};
+  if (!tree.is_branch()) return {load_block(tree)};
   const EdgeBranch& branch = *tree.get_branch();
   for (std::size_t index = branch.find_child(begin);; ++index) {
     const bool is_last = index + 1 == branch.children.size();
@@ -77,7 +83,7 @@ BlockSearchResult find_block(EdgeTree tree, const EdgeKey& begin, const EdgeKey&
 
 BlockSearchResult find_last_block(EdgeTree tree, const EdgeKey& begin, const EdgeKey& end,
                                   std::span<const CellFilter> filters) {
-  if (!tree.is_branch()) return {tree.get_block()};
+  if (!tree.is_branch()) return {load_block(tree)};
   const EdgeBranch& branch = *tree.get_branch();
   for (std::size_t index = branch.find_child(end);; --index) {
     const EdgeKey& begin_key = index == 0 ? kMinEdgeKey : branch.children[index].first_key;
