@@ -108,6 +108,9 @@ TEST(TimeTest, RefusesInvalidTimestamps) {
 TEST(TimeTest, FormatsTimestampsOnBothSidesOf1970) {
   EXPECT_EQ(format_timestamp(1'799'227'800'120), "2027-01-06T09:30:00.120Z");
   EXPECT_EQ(format_timestamp(-1), "1969-12-31T23:59:59.999Z");
+  EXPECT_EQ(format_timestamp(-62'167'219'199'999), "0000-01-01T00:00:00.001Z");
+  EXPECT_EQ(format_timestamp(-62'167'219'200'001), "-001-12-31T23:59:59.999Z");
+  EXPECT_EQ(format_timestamp(253'402'300'800'000), "10000-01-01T00:00:00.000Z");
 }
 
 TEST(TimeTest, ParsesDurationsWithoutYearsAndMonths) {

@@ -109,9 +109,22 @@ Result<TimestampMs> validate_timestamp_ms(std::int64_t value) {
 std::string format_timestamp(TimestampMs timestamp) {
   const absl::CivilSecond time =
       absl::ToCivilSecond(absl::FromUnixMillis(timestamp), absl::UTCTimeZone());
-  return fmt::format("{:04}-{:02}-{:02}T{:02}:{:02}:{:02}.{:03}Z", time.year(), time.month(),
-                     time.day(), time.hour(), time.minute(), time.second(),
-                     (timestamp % 1000 + 1000) % 1000);
+  // A format string with seven padded fields takes ten times as long.
+  constexpr std::size_t kYearSize = 4;
+  std::string text = "0000-00-00T00:00:00.000Z";
+  const auto write_digits = [&](std::size_t end, std::int64_t number) {
+    for (; number > 0; number /= 10) text[--end] = static_cast<char>('0' + number % 10);
+  };
+  write_digits(7, time.month());
+  write_digits(10, time.day());
+  write_digits(13, time.hour());
+  write_digits(16, time.minute());
+  write_digits(19, time.second());
+  write_digits(23, (timestamp % 1000 + 1000) % 1000);
+  if (time.year() < 0 || time.year() > 9999)
+    return text.replace(0, kYearSize, fmt::format("{:04}", time.year()));
+  write_digits(kYearSize, time.year());
+  return text;
 }
 
 Result<std::int64_t> parse_duration_ms(std::string_view text) {
