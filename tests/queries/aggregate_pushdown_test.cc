@@ -35,6 +35,9 @@ class AggregatePushdownTest : public testing::TestWithParam<int> {
     EXPECT_THAT(graph_.run_without(rule, explain).rows,
                 testing::Not(Contains(HasSubstr("counting"))))
         << explain;
+    expect_reference_rows(columns);
+  }
+  void expect_reference_rows(std::string_view columns) {
     for (const std::string_view pattern : kPatterns) {
       for (const char* key : {"", "m.id, "}) {
         const std::string text = fmt::format("{}RETURN {}{}", pattern, key, columns);
@@ -75,7 +78,8 @@ TEST_P(AggregatePushdownTest, FoldsEqualBatches) {
 
 TEST_P(AggregatePushdownTest, ConditionsBecomeRanges) {
   for (const char* columns : {
-           "count(*), sum(p.amount), sum(CASE WHEN p.declined THEN 1 ELSE 0 END)",
+           "count(*), percentileDisc(p.amount, 0.5), sum(CASE WHEN p.declined THEN 1 ELSE 0 END)",
+           "count(*), sum(CASE WHEN p.at >= datetime() - duration('PT5M') THEN p.amount END)",
            "sum(toInteger(NOT p.declined)), sum(CASE p.status WHEN 'held' THEN p.fee ELSE 0 END)",
            "count(CASE WHEN p.declined AND p.at >= datetime() - duration('PT5M') THEN p END)",
            "avg(CASE WHEN p.amount > 99.5 THEN p.fee END), max(CASE WHEN p.status <> 'paid' THEN "
@@ -84,6 +88,24 @@ TEST_P(AggregatePushdownTest, ConditionsBecomeRanges) {
            "count(CASE WHEN p.amount >= 200 AND p.id < 900 THEN 'x' END), count(c)",
        }) {
     expect_pushdown(PlannerRule::kConditionalAggregates, columns);
+  }
+}
+
+TEST_P(AggregatePushdownTest, FixedConditionsShareTheScanOfAllEdges) {
+  const PaymentGraph::Answer plain =
+      run_reference(PlannerRule::kEdgeCounting, fmt::format("{}RETURN count(*)", kWindow));
+  for (const char* columns : {
+           "count(*), sum(p.amount), sum(CASE WHEN p.declined THEN 1 ELSE 0 END)",
+           "max(p.at), sum(toInteger(NOT p.declined)), count(CASE WHEN p.amount > 99.5 THEN c END)",
+           "avg(p.fee), sum(CASE p.status WHEN 'held' THEN p.fee ELSE 0 END)",
+       }) {
+    const std::string text = fmt::format("{}RETURN {}", kWindow, columns);
+    const std::uint64_t first_read_count = graph_.run_query(text).count_reads();
+    // With low thresholds, the first query already builds tiles beyond the window.
+    if (!has_low_thresholds_) {
+      EXPECT_EQ(first_read_count, plain.count_reads()) << text;
+    }
+    expect_reference_rows(columns);
   }
 }
 

@@ -40,5 +40,37 @@ TEST(PlanHash, StorageDeclinesOnlyThePlansThatItWouldCompileDifferently) {
   }
 }
 
+QueryPlanPtr compile_for_version(std::string_view text, ClusterVersion version) {
+  TransferGraph graph({.cluster_version = version});
+  return get_or_throw(compile_plan(text, graph.get_cluster().get_catalog(), {}));
+}
+
+TEST(PlanHash, ConditionalAggregatesKeepTheirPassesBeforeVersion4) {
+  constexpr std::string_view kText =
+      "MATCH (:Account {id: 1})-[s]->() RETURN count(*), sum(CASE WHEN s.amount > 5 THEN 1 END)";
+  const auto count_lists = [&](ClusterVersion version) {
+    const QueryPlanPtr plan = compile_for_version(kText, version);
+    const EdgeFold& fold = plan->edge_folds.at(0);
+    const Operator& entry = plan->stages[fold.stage_index].operators[fold.operator_index];
+    return std::get<ExpandOperator>(entry.action).lists.size();
+  };
+  EXPECT_EQ(count_lists(kThirdClusterVersion), 2 * count_lists(kFourthClusterVersion));
+}
+
+TEST(PlanHash, EqualConstantsShareASlotFromVersion4) {
+  const auto count_constants = [](std::string_view text, ClusterVersion version) {
+    return compile_for_version(text, version)->constants.size();
+  };
+  constexpr std::string_view kText =
+      "UNWIND [1, 2] AS n RETURN n * ($x + 1) AS a, n - ($x + 1) AS b, n * ($x + 1.0) AS c, "
+      "n * ($x + 2.0) AS d, CASE WHEN n > 1 THEN $x + 1 END AS e";
+  EXPECT_EQ(count_constants(kText, kThirdClusterVersion), 5);
+  EXPECT_EQ(count_constants(kText, kFourthClusterVersion), 4);
+  EXPECT_EQ(count_constants("UNWIND [1, 2] AS n RETURN n SKIP toInteger(rand() * 2) "
+                            "LIMIT toInteger(rand() * 2)",
+                            kFourthClusterVersion),
+            2);
+}
+
 }  // namespace
 }  // namespace epochgraph

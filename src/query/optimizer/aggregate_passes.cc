@@ -4,6 +4,7 @@
 #include <map>
 
 #include "base/codec.h"
+#include "cypher/functions/partial_aggregate.h"
 #include "query/optimizer/edge_fold_planner.h"
 #include "query/optimizer/sink_pushdown.h"
 #include "query/plan/edge_condition.h"
@@ -86,6 +87,7 @@ class PassPlanner {
         })) {
       return;
     }
+    if (is_single_fold_cheaper()) return;
     const auto is_plain_distinct_pass = [](const Pass& pass) {
       return pass.counts_neighbors && pass.ranges.empty();
     };
@@ -128,6 +130,27 @@ class PassPlanner {
   };
 
   bool is_enabled(PlannerRule rule) const { return !contains_rule(disabled_rules_, rule); }
+
+  // True if one pass reads all edges, and an EdgeFold can evaluate the other passes' conditions
+  // during it. Each pass would read the blocks again, and keep its own stored aggregates current. A
+  // condition on a parameter or on the time remains a pass, since it would invalidate those of all.
+  bool is_single_fold_cheaper() const {
+    const auto is_fixed_range = [](const RangePredicate& range) {
+      return range.bound.opcode == Opcode::kLiteral && range.name != "id";
+    };
+    const auto is_foldable_pass = [&](const Pass& pass) {
+      return !pass.counts_neighbors && std::ranges::all_of(pass.ranges, is_fixed_range);
+    };
+    const auto is_foldable_column = [](const AggregateColumn& column) {
+      return !column.is_distinct && PartialAggregate::supports_function(column.function);
+    };
+    return plan_.catalog->cluster_version >= kFourthClusterVersion && passes_.size() > 1 &&
+           is_enabled(PlannerRule::kEdgeTotals) && expand_.has_single_input &&
+           can_fold_expansion(expand_) && bypasses_.empty() && group_.limit == kNoSlot &&
+           std::ranges::any_of(passes_, [](const Pass& pass) { return pass.ranges.empty(); }) &&
+           std::ranges::all_of(passes_, is_foldable_pass) &&
+           std::ranges::all_of(group_.aggregates, is_foldable_column);
+  }
 
   // Returns false unless every row that skips the expansion has just set all arguments of the sink
   // to null, as in an inline OPTIONAL MATCH.

@@ -162,11 +162,11 @@ class FoldPlanner {
   ByteWriter writer_{description_};
 };
 
+}  // namespace
+
 bool can_fold_expansion(const ExpandOperator& expand) {
   return !expand.is_target_bound && !expand.is_in_loop && !expand.sort_key;
 }
-
-}  // namespace
 
 bool is_deterministic(const PlanExpression& expression) {
   const bool may_be_zone_map = expression.opcode == Opcode::kMap && expression.keys.size() < 2;

@@ -7,6 +7,8 @@
 
 namespace epochgraph {
 
+// False if no EdgeFold can end with `expand`, whatever follows it.
+bool can_fold_expansion(const ExpandOperator& expand);
 // True if the value depends only on the slots that `expression` reads.
 bool is_deterministic(const PlanExpression& expression);
 // Adds the slots that `expression` reads and does not bind itself.

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "query/plan/plan_hash.h"
 #include "query/planner/field_resolution.h"
 #include "query/planner/query_analysis.h"
 
@@ -63,7 +64,16 @@ Slot PlanBuilder::add_slot(std::string name) {
 }
 
 Slot PlanBuilder::add_constant(PlanExpression expression, bool is_conditional) {
-  const Slot slot = add_slot("");
+  std::string description;
+  ByteWriter writer(description);
+  writer.write_byte(is_conditional ? 1 : 0);
+  encode_expression(writer, expression);
+  Slot& slot = slots_by_constant_.try_emplace(std::move(description), kNoSlot).first->second;
+  // Slot numbers are part of the plan's hash, which older servers compare.
+  const bool may_share =
+      !plan_.is_volatile && plan_.catalog->cluster_version >= kFourthClusterVersion;
+  if (slot != kNoSlot && may_share) return slot;
+  slot = add_slot("");
   plan_.slots[slot].is_global = true;
   constant_slots_.insert(slot);
   plan_.constants.push_back({{slot, std::move(expression)}, is_conditional});

@@ -76,7 +76,7 @@ class PlanBuilder {
   bool can_assign_globals() const {
     return state_.allows_globals && state_.is_single_row && state_.is_in_order;
   }
-  // `expression` reads only parameters and earlier constants.
+  // `expression` reads only parameters and earlier constants. Equal ones may share a slot.
   Slot add_constant(PlanExpression expression, bool is_conditional);
   bool is_constant(Slot slot) const { return constant_slots_.contains(slot); }
   // Positive inside an expression that a row may not evaluate, such as a branch of CASE.
@@ -154,6 +154,7 @@ class PlanBuilder {
   RowState state_;
   std::vector<ReferenceCounts> reference_counts_;
   std::set<Slot> constant_slots_;
+  std::map<std::string, Slot> slots_by_constant_;  // By the arguments of add_constant, encoded.
   std::size_t operator_count_ = 0;
 };
 
