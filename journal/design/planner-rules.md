@@ -106,6 +106,7 @@ Each optimization is a rule in `src/query/optimizer/planner_rules.h`. Tests disa
 | `local_next_stage` | `completed in each partition`, `keeping the best groups` |
 | `count_spellings`, `value_counting`, `optional_counting`, `sole_match_counting`, `condition_counting`, `distinct_branch` | [Distinct counts in storage](sliding-distinct-counts.md#spellings). These and the next rules need cluster version 4. |
 | `nearest_paths`, `staged_estimate`, `early_constant_filter` | [One search for all targets; a cheap choice between a hub and an index; constant filters first](ring-queries.md) |
+| `tie_bound`, `index_scan_prefilter`, `membership_prefilter` | [`ties by id`; `prefiltered by` on an `IndexScan`, and for `IN`](query-breadth.md#ties-and-value-lists) |
 | `parallel_calls` | [One `Assign` with several subqueries](one-plan-per-checkout.md) |
 | `column_batches` | [Rows pass the operators in batches](column-batches.md). The executor reads this rule, so it has no mark and needs no cluster version. |
 | `statistic_batches`, `edge_id_seeks`, `collect_limit` | Percentiles and deviations with `counting`; one seek per id of `id IN list`; a top-k before `collect(x)[..n]` |

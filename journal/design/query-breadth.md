@@ -78,3 +78,5 @@ Its load went from over 10 minutes to 26 s with `GRAPH.BULK`, plus 90 to 220 s f
 attempt was no faster: the two kinds of `USED` edges alternate in the generator, which made one command
 of every few edges. An index on the payments' time raised `merchant_card_testing` from 119 to 2,443
 queries/s at scale 0.02, and left ingestion unchanged.
+
+## Ties and value lists

@@ -3,13 +3,16 @@
 namespace epochgraph {
 namespace {
 
-constexpr std::uint8_t kEdgeOrderFlag = 0x40;  // In the encoded state.
+// In the encoded state.
+constexpr std::uint8_t kEdgeOrderFlag = 0x40;
+constexpr std::uint8_t kReversedFlag = 0x20;
 
 }  // namespace
 
 void ScanCursor::encode(ByteWriter& writer) const {
   const auto tag = static_cast<std::uint8_t>(static_cast<std::uint8_t>(state) |
-                                             (edge_order != 0 ? kEdgeOrderFlag : 0));
+                                             (edge_order != 0 ? kEdgeOrderFlag : 0) |
+                                             (is_reversed ? kReversedFlag : 0));
   encode_values(writer, tag, position);
   if (edge_order != 0) encode_values(writer, edge_order);
 }
@@ -17,7 +20,8 @@ void ScanCursor::encode(ByteWriter& writer) const {
 void ScanCursor::decode(ByteReader& reader) {
   std::uint8_t tag = 0;
   decode_values(reader, tag, position);
-  state = static_cast<State>(tag & ~kEdgeOrderFlag);
+  state = static_cast<State>(tag & ~(kEdgeOrderFlag | kReversedFlag));
+  is_reversed = (tag & kReversedFlag) != 0;
   edge_order = 0;
   if ((tag & kEdgeOrderFlag) != 0) decode_values(reader, edge_order);
 }

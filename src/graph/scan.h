@@ -43,8 +43,8 @@ struct PropertyFilter {
   PropertyId property;
   ValueRange range;
   bool accepts_null = false;  // Not for a string, and not in an index scan.
-  // Only for a string property in an EdgeScan. Unless empty, a match is also one of these few
-  // strings, or none of them if `excludes_values`.
+  // Unless empty, a match is also one of these few values, or none of them if `excludes_values`.
+  // Only for a string property in an EdgeScan, and for a string or an int in a NodePrefilter.
   std::span<const Scalar> values;
   bool excludes_values = false;
 };
@@ -58,6 +58,14 @@ struct EdgeBatch {
   };
   std::uint64_t edge_count = 0;
   std::vector<Column> columns;
+};
+
+// The edges whose `property` equals `value`, which is no string, are needed only if they have an
+// int id in `edge_id`.
+struct TieFilter {
+  PropertyId property;
+  Scalar value;
+  ValueRange edge_id;
 };
 
 // A list begins with the edges that have no id, a small int id or no time, by (id, neighbor). The
@@ -81,6 +89,8 @@ struct EdgeScan {
   // If set, the scan may report the matching edges of a key range to it, instead of visiting them.
   // It excludes `is_descending` and `includes_merge_copies`.
   EdgeFolder* folder = nullptr;
+  // If set, the scan may skip the edges that it rejects.
+  const TieFilter* tie_filter = nullptr;
 };
 
 // Nodes that a label scan may skip: it can still visit some of them.
@@ -91,7 +101,8 @@ struct NodePrefilter {
     std::vector<PropertyFilter> filters;
     std::vector<PropertyId> text_properties;  // These strings of matching edges are prefetched.
   };
-  std::vector<PropertyFilter> properties;  // A node that fails one of these.
+  // A node that fails one of these. None has `excludes_values`.
+  std::vector<PropertyFilter> properties;
   std::vector<List> lists;  // If there are any, a node that has a matching edge in none of them.
 };
 
@@ -106,6 +117,8 @@ struct ScanCursor {
   State state = State::kStart;
   std::array<std::uint64_t, 4> position{};
   std::uint64_t edge_order = 0;  // See EdgeOrderHistory.
+  // The caller's record that it inverted EdgeScan::is_descending. No scan changes it.
+  bool is_reversed = false;
 
   bool is_done() const { return state == State::kDone; }
   // After a visitor has suspended scan_nodes or scan_edges, these make the scan resume with the
@@ -113,7 +126,8 @@ struct ScanCursor {
   void revisit_node() { --position[1]; }
   void revisit_edge() { --position[2]; }
 
-  // `edge_order` is encoded only if it is not 0, which requires cluster version 4.
+  // `edge_order` and `is_reversed` are encoded only if they are set, which requires cluster
+  // version 4.
   void encode(ByteWriter& writer) const;
   void decode(ByteReader& reader);
 };

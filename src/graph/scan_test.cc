@@ -22,5 +22,14 @@ TEST(ScanCursorTest, HasTheBytesOfVersion3UnlessATimePropertyIsDropped) {
   EXPECT_EQ(decoded.edge_order, 5U);
 }
 
+TEST(ScanCursorTest, KeepsItsDirection) {
+  for (const bool is_reversed : {false, true}) {
+    const ScanCursor cursor{.state = ScanCursor::State::kInTable, .is_reversed = is_reversed};
+    const auto decoded = get_or_throw(decode_from_string<ScanCursor>(encode_to_string(cursor)));
+    EXPECT_EQ(decoded.state, cursor.state);
+    EXPECT_EQ(decoded.is_reversed, is_reversed);
+  }
+}
+
 }  // namespace
 }  // namespace epochgraph

@@ -3,6 +3,7 @@
 #include <bit>
 #include <vector>
 
+#include "graph/adjacency/column_trend.h"
 #include "graph/adjacency/edge_scanner.h"
 #include "graph/apply/prefetcher.h"
 #include "graph/nodes/node_prefilter.h"
@@ -167,7 +168,8 @@ void Snapshot::scan_nodes(LabelId label, ScanCursor& cursor, WorkBudget& budget,
 }
 
 void Snapshot::scan_index(LabelId label, const PropertyFilter& filter, ScanCursor& cursor,
-                          WorkBudget& budget, NodeVisitor visitor, IndexOrder order) const {
+                          WorkBudget& budget, NodeVisitor visitor, IndexOrder order,
+                          absl::FunctionRef<const NodePrefilter*()> get_prefilter) const {
   GRAPH_CHECK(can_scan_index(label, filter.property, cursor),
               "index of partition {} is not ready at epoch {}", store_->id, state_->epoch);
   const PropertyIndex* index = find_ready_index(*store_, *state_, label, filter.property);
@@ -176,7 +178,9 @@ void Snapshot::scan_index(LabelId label, const PropertyFilter& filter, ScanCurso
   if (index == nullptr || !(is_start || cursor.state == ScanCursor::State::kInIndex) ||
       (is_start && order == IndexOrder::kAny &&
        is_table_scan_faster(table, *index, filter, budget))) {
-    const NodePrefilter prefilter{{filter}};
+    const NodePrefilter* given_prefilter = get_prefilter();
+    NodePrefilter prefilter = given_prefilter != nullptr ? *given_prefilter : NodePrefilter();
+    prefilter.properties.push_back(filter);
     const auto visit_match = [&](const NodeView& node) {
       // The prefilter is exact for a node that has not changed since the epoch.
       const bool is_match = node.record_->undo.head < state_->end ||
@@ -267,7 +271,15 @@ void Snapshot::scan_edges(const EdgeScan& scan, ScanCursor& cursor, WorkBudget& 
                                     .scan_tree(list->tree, position, budget, visitor));
   cursor = {is_done ? ScanCursor::State::kDone : ScanCursor::State::kInTable,
             std::bit_cast<CursorWords>(position),
-            store_->get_edge_order(scan.list.edge_type, *state_)};
+            store_->get_edge_order(scan.list.edge_type, *state_), cursor.is_reversed};
+}
+
+bool Snapshot::may_increase_along_list(const EdgeScan& scan, PropertyId property) const {
+  const NodeRecord* record = find_edge_record(scan);
+  const AdjacencyList* list = record != nullptr ? record->find_list(scan.list) : nullptr;
+  return list == nullptr ||
+         may_increase_along_tree(list->tree,
+                                 store_->layouts[scan.list.edge_type.value].get_column(property));
 }
 
 std::uint64_t Snapshot::estimate_degree(const NodeKey& key, const AdjacencyKey& list) const {

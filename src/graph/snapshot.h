@@ -131,10 +131,12 @@ class Snapshot {
   // Visits those of them that match `filter`, in no specified order. Exact for any property: it
   // filters a scan of the label if the property has no index, or if the index is being built.
   // Requires can_scan_index(label, filter.property, cursor). With IndexOrder::kAny it does the same
-  // if many of the nodes match. The filter's far end may be narrowed between calls.
-  void scan_index(LabelId label, const PropertyFilter& filter, ScanCursor& cursor,
-                  WorkBudget& budget, NodeVisitor visitor,
-                  IndexOrder order = IndexOrder::kAny) const;
+  // if many of the nodes match. The filter's far end may be narrowed between calls. A scan of
+  // the label may skip the nodes that the result of `get_prefilter`, which may be null, rejects.
+  void scan_index(
+      LabelId label, const PropertyFilter& filter, ScanCursor& cursor, WorkBudget& budget,
+      NodeVisitor visitor, IndexOrder order = IndexOrder::kAny,
+      absl::FunctionRef<const NodePrefilter*()> get_prefilter = [] { return nullptr; }) const;
   // False if `cursor` is inside an index that this replica had not built by this epoch. The caller
   // must then decline the read, so that another replica serves it.
   bool can_scan_index(LabelId label, PropertyId property, const ScanCursor& cursor) const;
@@ -164,6 +166,10 @@ class Snapshot {
 
   // A constant-time estimate, from the latest state and including entries that await their purge.
   std::uint64_t estimate_degree(const NodeKey& key, const AdjacencyKey& list) const;
+
+  // False if the list of `scan` has several blocks, and a sample of its latest values of
+  // `property`, which is no string, shows no upward trend.
+  bool may_increase_along_list(const EdgeScan& scan, PropertyId property) const;
 
   // Loads what later reads of `keys` need into the CPU cache, overlapping the cache misses. Best
   // with 4 to 64 keys. Keys that are not stored in their snapshot are ignored.

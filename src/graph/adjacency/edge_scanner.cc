@@ -167,8 +167,24 @@ void EdgeScanner::remove_bounds(std::size_t column) {
   }
 }
 
+void EdgeScanner::apply_tie_filter(const TieFilter& tie, const EdgeBranch& root) {
+  const std::size_t column = layout_.get_column(tie.property);
+  const CellFilter filter = combine_filters(filters_, column);
+  if (layout_.id_type != ScalarType::kInt || (filter.accepts_null && root.may_have_nulls(column)))
+    return;
+  CellRange stored;
+  for (std::size_t index = 0; index < root.children.size(); ++index)
+    stored.include_range(root.get_range(index, column));
+  const CellRange matching = intersect_ranges(filter.range, stored);
+  const CellRange tied = make_cell_range(ValueRange::make_equal(tie.value));
+  if (tied.contains(matching.min) && tied.contains(matching.max))
+    filters_.push_back({kEdgeIdColumn, make_cell_range(tie.edge_id)});
+}
+
 bool EdgeScanner::scan_tree(EdgeTree tree, EdgeKey& position, WorkBudget& budget,
                             EdgeVisitor visitor) {
+  if (scan_.tie_filter != nullptr && tree.is_branch())
+    apply_tie_filter(*scan_.tie_filter, *tree.get_branch());
   const ListIndex* index = ListIndex::find_index(tree);
   if (index == nullptr || begin_ >= end_) return scan_range(tree, position, budget, visitor);
   KeyRanges ranges = find_key_ranges(*index, budget);

@@ -96,6 +96,8 @@ class EdgeScanner {
   void filter_rows(const EdgeBlock& block, RowSelection& selection, WorkBudget& budget) const;
   void add_filter(std::size_t column, const ValueRange& range, bool accepts_null = false);
   void add_key_filters();
+  // Filters the edge id if every row of `root` that passes the other filters has the tied value.
+  void apply_tie_filter(const TieFilter& tie, const EdgeBranch& root);
   // Merges the current rows `indexes` of a block that has changed since the epoch with its old
   // rows.
   bool visit_changed_block(const EdgeBlock& block, const EdgeKey& end_key,

@@ -35,8 +35,14 @@ SegmentFilter::SegmentFilter(const Store& store, const EpochState& state, const 
     : state_(state), table_(table) {
   for (const PropertyFilter& filter : prefilter.properties) {
     const auto [first, last] = IndexKey::make_bounds(filter.range);
-    property_tests_.push_back({&filter, {first.order, last.order}});
+    PropertyTest& test =
+        property_tests_.emplace_back(PropertyTest{&filter, {first.order, last.order}});
+    test.has_bounds = !filter.range.lower.is_null() || !filter.range.upper.is_null();
+    for (const Scalar& value : filter.values)
+      test.value_cells.push_back(IndexKey::make_key(value, {}).order);
   }
+  std::ranges::sort(property_tests_, {},
+                    [](const PropertyTest& test) { return test.filter->property; });
   for (const NodePrefilter::List& list : prefilter.lists) {
     const RowLayout& layout = store.layouts[list.key.edge_type.value];
     ListTest& test = list_tests_.emplace_back(ListTest{list.key});
@@ -88,13 +94,17 @@ std::size_t SegmentFilter::select_records(std::span<NodeRecord*> records) const 
 }
 
 inline bool SegmentFilter::may_match_properties(const NodeRecord& record) const {
-  if (record.undo.head >= state_.end) return true;  // An old value might match.
+  // An old value might match.
+  if (property_tests_.empty() || record.undo.head >= state_.end) return true;
+  std::string_view properties = record.get_properties();
   return std::ranges::all_of(property_tests_, [&](const PropertyTest& test) {
-    const Scalar value = record.get_latest_property(test.filter->property);
+    const Scalar value = seek_property(properties, test.filter->property);
     if (value.is_null()) return test.filter->accepts_null;
-    if (value.type != ScalarType::kString) return test.cells.contains(encode_number(value));
-    return test.cells.contains(read_text_prefix(value.text)) &&
-           is_in_range(value, test.filter->range);
+    const bool is_string = value.type == ScalarType::kString;
+    const std::int64_t cell = is_string ? read_text_prefix(value.text) : encode_number(value);
+    return test.cells.contains(cell) &&
+           (test.value_cells.empty() || std::ranges::count(test.value_cells, cell) > 0) &&
+           (!is_string || !test.has_bounds || is_in_range(value, test.filter->range));
   });
 }
 

@@ -22,7 +22,9 @@ class SegmentFilter {
  private:
   struct PropertyTest {
     const PropertyFilter* filter;
-    CellRange cells;  // For a string, of its first 8 bytes.
+    CellRange cells;                                   // For a string, of its first 8 bytes.
+    absl::InlinedVector<std::int64_t, 4> value_cells;  // Likewise, of PropertyFilter::values.
+    bool has_bounds = false;
   };
   struct ListTest {
     AdjacencyKey list;
@@ -37,7 +39,7 @@ class SegmentFilter {
   const EpochState& state_;
   const NodeTable& table_;
   const RowSelection all_rows_{0, kMaxBlockRowCount};
-  absl::InlinedVector<PropertyTest, 4> property_tests_;
+  absl::InlinedVector<PropertyTest, 4> property_tests_;  // By property.
   absl::InlinedVector<ListTest, 2> list_tests_;
 };
 

@@ -160,9 +160,11 @@ bool Pipeline::run_expand(std::uint32_t index, PartitionId partition, OperatorCu
       return emit_scanned_row(index, cursor);
     });
   }
-  const Value sort_bound = get_sort_bound(expand.sort_key);
+  GraphReader::SortBound sort_bound{get_sort_bound(expand.sort_key)};
+  if (!sort_bound.value.is_null() && expand.sort_key->id_order != PushedSortKey::IdOrder::kNone)
+    sort_bound.edge_id = *sink_->find_tie_bound(frame_);
   // A list that is read from its better end has then yielded all rows that the sink needs.
-  const bool pauses_at_first_bound = expand.sort_key && sort_bound.is_null();
+  const bool pauses_at_first_bound = expand.sort_key && sort_bound.value.is_null();
   const auto visit_row = [&](std::uint64_t row_count) {
     const bool continues = emit_row(index, row_count);
     if (expand.is_in_loop) scheduler_.get_queue(index).load_active_row(frame_);

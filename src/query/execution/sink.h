@@ -107,6 +107,8 @@ class Sink {
   // If there is one, a row with the frame's arguments whose first sort key comes after this value
   // cannot change the result.
   virtual const Value* find_sort_bound(const Frame& /*frame*/) { return nullptr; }
+  // The second sort key of the row that find_sort_bound refers to. Requires two sort keys.
+  virtual const Value* find_tie_bound(const Frame& /*frame*/) { return nullptr; }
   // True if SortSink::keeps_ties holds so many rows that the next stage should reduce them now.
   virtual bool has_excess_ties() const { return false; }
 

@@ -25,6 +25,10 @@ class SortBuffer final : public Sink {
 
   void add_row(const Frame& frame) override;
   const Value* find_sort_bound(const Frame& frame) override;
+  const Value* find_tie_bound(const Frame& frame) override {
+    const Value* bound = find_sort_bound(frame);
+    return bound != nullptr ? bound + 1 : nullptr;
+  }
   bool has_excess_ties() const override;
   bool is_satisfied(const Frame& frame) override;
   std::size_t get_byte_count() const override { return rows_.get_byte_count(); }

@@ -56,7 +56,20 @@ std::optional<PushedSortKey> match_sort_key(const std::vector<FieldLoad>& loads,
   return PushedSortKey{static_cast<std::uint32_t>(load - loads.begin()), key.is_descending};
 }
 
-void mark_sort_keys(const QueryPlan& plan, Stage& stage) {
+PushedSortKey::IdOrder find_id_order(const Stage& stage, const ExpandOperator& expand) {
+  using IdOrder = PushedSortKey::IdOrder;
+  const auto* sort = std::get_if<SortSink>(&stage.sink);
+  if (sort == nullptr || sort->keys.size() < 2) return IdOrder::kNone;
+  const SortColumn& key = sort->keys[1];
+  const auto load = std::ranges::find(expand.loads, find_origin(stage, key.slot), &FieldLoad::slot);
+  if (load == expand.loads.end()) return IdOrder::kNone;
+  const bool is_id = std::ranges::all_of(expand.lists, [&](const AdjacencyAccess& list) {
+    return list.load_fields[load - expand.loads.begin()].kind == Kind::kId;
+  });
+  return !is_id ? IdOrder::kNone : key.is_descending ? IdOrder::kDescending : IdOrder::kAscending;
+}
+
+void mark_sort_keys(const QueryPlan& plan, Stage& stage, bool bounds_ties) {
   const std::optional<SortColumn> column = find_bounded_column(stage);
   const bool is_correlated = plan.subplans[stage.subplan].argument_index != kNoSlot;
   // Only a sort has a bound for each argument.
@@ -66,6 +79,8 @@ void mark_sort_keys(const QueryPlan& plan, Stage& stage) {
   for (Operator& entry : stage.operators) {
     if (auto* expand = std::get_if<ExpandOperator>(&entry.action); expand && !expand->is_in_loop) {
       expand->sort_key = match_sort_key(expand->loads, key);
+      if (bounds_ties && expand->sort_key && entry.chunk_index == kNoSlot)
+        expand->sort_key->id_order = find_id_order(stage, *expand);
     }
     // The properties of a scanned node are loaded by the next operator.
     const auto* load = std::get_if<LoadNodeOperator>(&entry.action);
@@ -156,9 +171,11 @@ void push_down_sinks(QueryPlan& plan, const PlannerRuleSet& disabled_rules) {
     for (const std::uint32_t index : subplan.stages) {
       Stage& stage = plan.stages[index];
       if (stage.row_slots.empty()) break;  // Nothing uses the subplan.
-      if (is_enabled(PlannerRule::kSortBound)) mark_sort_keys(plan, stage);
+      if (is_enabled(PlannerRule::kSortBound))
+        mark_sort_keys(plan, stage, is_enabled(PlannerRule::kTieBound));
       if (is_enabled(PlannerRule::kEdgeCounting)) push_down_aggregates(plan, stage, disabled_rules);
-      if (is_enabled(PlannerRule::kScanPrefilter)) plan_scan_prefilters(plan, stage);
+      if (is_enabled(PlannerRule::kScanPrefilter))
+        plan_scan_prefilters(plan, stage, disabled_rules);
       if (previous != nullptr && is_enabled(PlannerRule::kLocalNextStage) &&
           can_run_after_grouping(plan, *previous, stage)) {
         previous->grouped_scan = find_grouped_scan(*previous);

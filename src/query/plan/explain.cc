@@ -211,7 +211,10 @@ class PlanPrinter {
         format_clause("where", format_ranges(expand.ranges)),
         format_clause("loading", format_loads(expand.loads)),
         checks_uniqueness ? ", except matched edges" : "", expand.counts_edges ? ", counting" : "",
-        expand.sort_key ? ", bounded by the limit" : "");
+        !expand.sort_key ? ""
+        : expand.sort_key->id_order == PushedSortKey::IdOrder::kNone
+            ? ", bounded by the limit"
+            : ", bounded by the limit, ties by id");
   }
   std::string format_part(const DegreeOperator& degree) const {
     return fmt::format("Degree of {} over {}", format_slot(degree.source),

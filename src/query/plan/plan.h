@@ -103,8 +103,12 @@ struct UnwindOperator {
 // the argument of the only aggregate, min() or max(). Once the sink is full, its worst row bounds
 // the values that are worth reading.
 struct PushedSortKey {
+  enum class IdOrder : std::uint8_t { kNone, kAscending, kDescending };
+
   std::uint32_t load = 0;
   bool is_descending = false;
+  // Only in an expansion whose edge's id is the second sort key.
+  IdOrder id_order = IdOrder::kNone;
 };
 
 struct AdjacencyAccess {

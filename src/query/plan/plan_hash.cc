@@ -21,6 +21,9 @@ void encode_plan_part(ByteWriter& writer, const Part& part) {
     // The last bit of a folded float, such as sin(1), may depend on the host's math library.
     encode_value(writer, part.get_type());
     if (!part.is_float() && part.get_depth() == 0) part.encode(writer);
+  } else if constexpr (std::is_same_v<Part, PushedSortKey::IdOrder>) {
+    // Release 0.2.1 compares the hash, and has no such field.
+    if (part != Part::kNone) encode_value(writer, part);
   } else if constexpr (std::is_scalar_v<Part> || std::is_same_v<Part, std::string>) {
     encode_value(writer, part);
   } else if constexpr (requires { part.has_value(); }) {

@@ -17,6 +17,8 @@ using Kind = FieldAccess::Kind;
 
 // A scan with a PushedSortKey pauses after this many rows, to resume with a tighter bound.
 constexpr int kRowsPerSortBound = 32;
+// It also pauses at the first row after this much work, which is several blocks.
+constexpr WorkBudget kWorkPerSortBound = 256;
 
 Value read_scalar_field(const EdgeView& edge, const FieldAccess& field) {
   return Value::from_scalar(field.kind == Kind::kId ? edge.get_id()
@@ -84,13 +86,34 @@ void GraphReader::evaluate_bounds(const std::vector<RangePredicate>& ranges,
 }
 
 void GraphReader::apply_sort_bound(const PushedSortKey& key, const AdjacencyAccess& list,
-                                   const Value& bound, ValueRange& id_range) {
+                                   const SortBound& bound) {
   const FieldAccess& field = list.load_fields[key.load];
-  if (field.kind == Kind::kProperty) {
-    add_sort_bound(filters_, field.property, field.type, key.is_descending, bound);
-  } else if (field.kind == Kind::kId) {
-    narrow_to_sort_bound(id_range, field.type, key.is_descending, bound);
+  if (field.kind == Kind::kId)
+    narrow_to_sort_bound(edge_scan_.edge_id, field.type, key.is_descending, bound.value);
+  if (field.kind != Kind::kProperty) return;
+  add_sort_bound(filters_, field.property, field.type, key.is_descending, bound.value);
+  if (!bound.edge_id.is_int() || field.type == ScalarType::kString) return;
+  const std::optional<Scalar> value = convert_to_scalar(bound.value, field.type);
+  if (!value) return;
+  tie_filter_ = {field.property, *value};
+  narrow_to_sort_bound(tie_filter_.edge_id, ScalarType::kInt,
+                       key.id_order == PushedSortKey::IdOrder::kDescending, bound.edge_id);
+  edge_scan_.tie_filter = &tie_filter_;
+}
+
+// Values that increase along the list, such as times, are read from their better end, since each
+// would otherwise replace the bound. Others are read from the end at which ties sort first.
+void GraphReader::select_scan_direction(const PushedSortKey& key, const AdjacencyAccess& list,
+                                        const Snapshot& snapshot, ScanCursor& cursor) {
+  using IdOrder = PushedSortKey::IdOrder;
+  const FieldAccess& field = list.load_fields[key.load];
+  if (cursor.state == ScanCursor::State::kStart) {
+    cursor.is_reversed =
+        key.id_order == (key.is_descending ? IdOrder::kAscending : IdOrder::kDescending) &&
+        field.kind == Kind::kProperty && field.type != ScalarType::kString &&
+        !snapshot.may_increase_along_list(edge_scan_, field.property);
   }
+  edge_scan_.is_descending = key.is_descending != cursor.is_reversed;
 }
 
 // For <> and IN.
@@ -257,7 +280,8 @@ bool GraphReader::scan_list(const ExpandOperator& expand, const AdjacencyAccess&
     load_edge_fields(expand, list, scan, edge);
     is_suspended =
         !visitor(kPlainRow) ||
-        (expand.sort_key && ++row_count == context_.settings.scale_threshold(kRowsPerSortBound));
+        (expand.sort_key && (++row_count == context_.settings.scale_threshold(kRowsPerSortBound) ||
+                             initial_budget - budget >= kWorkPerSortBound));
     return !is_suspended;
   };
   BatchAppender appender(*this, expand, list, target);
@@ -269,7 +293,7 @@ bool GraphReader::scan_list(const ExpandOperator& expand, const AdjacencyAccess&
 }
 
 bool GraphReader::expand_edges(const ExpandOperator& expand, const Snapshot& snapshot,
-                               OperatorCursor& cursor, const Value& sort_bound,
+                               OperatorCursor& cursor, const SortBound& sort_bound,
                                const BatchTarget& target, RowVisitor visitor) {
   GRAPH_CHECK(!is_expanding_, "an expansion of slot {} interrupts another", expand.source);
   is_expanding_ = true;
@@ -299,14 +323,15 @@ bool GraphReader::expand_edges(const ExpandOperator& expand, const Snapshot& sna
     scan.list = list.key;
     if (!prepare_filters(expand, list)) continue;
     scan.edge_id = edge_id_range_;
-    if (expand.sort_key) apply_sort_bound(*expand.sort_key, list, sort_bound, scan.edge_id);
+    scan.tie_filter = nullptr;
+    if (expand.sort_key) apply_sort_bound(*expand.sort_key, list, sort_bound);
     scan.filters = filters_;
     prepare_exclusions(expand, scan);
     if (!expand.loads.empty() && expand.loads.back().kind == Kind::kIsSoleMatch)
       has_sole_match_ = has_sole_match(scan, snapshot);
     if (!context_.expanded_list) context_.expanded_list = list.key;
-    // Values that grow along the list, such as times, would each replace a descending sort's bound.
-    scan.is_descending = expand.sort_key && expand.sort_key->is_descending;
+    scan.is_descending = false;
+    if (expand.sort_key) select_scan_direction(*expand.sort_key, list, snapshot, cursor.scan);
     scan.folder = &expand == folded_expansion_ && !list.counts_neighbors ? folder_.get() : nullptr;
     if (scan.folder != nullptr) folder_->start(expand, list);
     if (expand.counts_edges
@@ -374,7 +399,13 @@ bool GraphReader::scan_nodes(const ScanNodesOperator& scan, const Snapshot& snap
             context_.get_schema().get_label(label).properties[filter->property.value].type;
         narrow_to_sort_bound(filter->range, type, is_descending, sort_bound);
       }
-      snapshot.scan_index(label, *filter, cursor.scan, budget, visit_node, order);
+      // A scan that stays in the index, as most do, needs no prefilter.
+      std::optional<PreparedPrefilter> prefilter;
+      const auto get_prefilter = [&] {
+        return prefilter.emplace(scan, context_.get_schema(), label, frame_, sort_bound)
+            .get_filter();
+      };
+      snapshot.scan_index(label, *filter, cursor.scan, budget, visit_node, order, get_prefilter);
     } else {
       continue;
     }

@@ -42,6 +42,11 @@ class GraphReader {
     std::size_t pause_row_count = 0;  // It pauses once `batch` has this many rows.
   };
 
+  struct SortBound {
+    Value value;    // Sink::find_sort_bound, or null.
+    Value edge_id;  // Sink::find_tie_bound with a PushedSortKey::id_order, or null.
+  };
+
   // The arguments outlive this object.
   GraphReader(ExecutionContext& context, Frame& frame, Evaluator& evaluator);
   ~GraphReader();
@@ -67,9 +72,9 @@ class GraphReader {
   }
 
   // These return true once the input row is exhausted, and otherwise leave `cursor` to resume from.
-  // `sort_bound` is Sink::find_sort_bound, or null.
   bool expand_edges(const ExpandOperator& expand, const Snapshot& snapshot, OperatorCursor& cursor,
-                    const Value& sort_bound, const BatchTarget& target, RowVisitor visitor);
+                    const SortBound& sort_bound, const BatchTarget& target, RowVisitor visitor);
+  // `sort_bound` is Sink::find_sort_bound, or null.
   bool scan_nodes(const ScanNodesOperator& scan, const Snapshot& snapshot, OperatorCursor& cursor,
                   const Value& sort_bound, RowVisitor visitor);
 
@@ -119,8 +124,11 @@ class GraphReader {
     if (value.get_byte_size() > sizeof(Value)) context_.charge_bytes(value.get_byte_size());
   }
   void evaluate_bounds(const std::vector<RangePredicate>& ranges, std::vector<Value>& bounds);
-  void apply_sort_bound(const PushedSortKey& key, const AdjacencyAccess& list, const Value& bound,
-                        ValueRange& id_range);
+  // These two change `edge_scan_`.
+  void apply_sort_bound(const PushedSortKey& key, const AdjacencyAccess& list,
+                        const SortBound& bound);
+  void select_scan_direction(const PushedSortKey& key, const AdjacencyAccess& list,
+                             const Snapshot& snapshot, ScanCursor& cursor);
   bool scan_list(const ExpandOperator& expand, const AdjacencyAccess& list, EdgeScan& scan,
                  const Snapshot& snapshot, ScanCursor& cursor, const BatchTarget& target,
                  RowVisitor visitor);
@@ -182,6 +190,7 @@ class GraphReader {
   EdgeScan edge_scan_;  // Initializing a new one would cost as much as a short scan.
   std::vector<Value> bounds_;
   ValueRange edge_id_range_;
+  TieFilter tie_filter_;
   std::vector<PropertyFilter> filters_;
   std::vector<std::vector<Scalar>> string_sets_;  // By range.
   std::vector<ResidualRange> residual_ranges_;

@@ -10,9 +10,16 @@ namespace {
 
 using Kind = FieldAccess::Kind;
 
+std::optional<RangePredicate> match_membership(PlanExpression predicate,
+                                               const std::vector<FieldLoad>& loads) {
+  predicate.opcode = Opcode::kBinary;
+  predicate.binary_operator = BinaryOperator::kIn;
+  return match_range(predicate, loads);
+}
+
 // `operators` follow the scan.
 void plan_prefilter(const QueryPlan& plan, ScanNodesOperator& scan,
-                    std::span<const Operator> operators) {
+                    std::span<const Operator> operators, bool matches_membership) {
   const Slot node = scan.node;
   PrefilterPlan& prefilter = scan.prefilter;
   if (scan.sort_key) {
@@ -25,7 +32,10 @@ void plan_prefilter(const QueryPlan& plan, ScanNodesOperator& scan,
     const auto* expand = std::get_if<ExpandOperator>(&entry.action);
     const auto* assign = std::get_if<AssignOperator>(&entry.action);
     if (const auto* filter = std::get_if<FilterOperator>(&entry.action)) {
-      std::optional<RangePredicate> range = match_range(filter->predicate, loads);
+      std::optional<RangePredicate> range =
+          matches_membership && filter->predicate.opcode == Opcode::kMemberOf
+              ? match_membership(filter->predicate, loads)
+              : match_range(filter->predicate, loads);
       if (range && is_global_value(plan, range->bound))
         prefilter.ranges.push_back(*std::move(range));
     } else if (load != nullptr && load->node == node) {
@@ -33,7 +43,7 @@ void plan_prefilter(const QueryPlan& plan, ScanNodesOperator& scan,
     } else if (expand != nullptr && expand->source == node && !expand->is_in_loop) {
       prefilter.lists = expand->lists;
       if (expand->has_global_ranges) prefilter.edge_ranges = expand->ranges;
-      if (expand->sort_key) scan.sort_key = expand->sort_key;
+      if (expand->sort_key && !scan.index_property) scan.sort_key = expand->sort_key;
       break;
     } else if (assign == nullptr || assign->is_loop_update) {
       break;
@@ -76,13 +86,17 @@ bool is_global_value(const QueryPlan& plan, const PlanExpression& expression) {
          (expression.opcode == Opcode::kSlot && plan.slots[expression.slot].is_global);
 }
 
-void plan_scan_prefilters(const QueryPlan& plan, Stage& stage) {
+void plan_scan_prefilters(const QueryPlan& plan, Stage& stage,
+                          const PlannerRuleSet& disabled_rules) {
+  const bool covers_indexes = !contains_rule(disabled_rules, PlannerRule::kIndexScanPrefilter);
+  const bool matches_membership = !contains_rule(disabled_rules, PlannerRule::kMembershipPrefilter);
   for (std::size_t index = 0; index < stage.operators.size(); ++index) {
     auto* scan = std::get_if<ScanNodesOperator>(&stage.operators[index].action);
     // Replicas may skip different nodes, which would shift the chunks.
-    if (scan == nullptr || scan->index_property || stage.operators[index].chunk_index != kNoSlot)
-      continue;
-    plan_prefilter(plan, *scan, std::span(stage.operators).subspan(index + 1));
+    if (scan == nullptr || stage.operators[index].chunk_index != kNoSlot) continue;
+    // An ordered index scan reads the table only while its index is being built.
+    if (scan->index_property && (!covers_indexes || scan->sort_key)) continue;
+    plan_prefilter(plan, *scan, std::span(stage.operators).subspan(index + 1), matches_membership);
   }
 }
 
@@ -92,10 +106,11 @@ PreparedPrefilter::PreparedPrefilter(const ScanNodesOperator& scan, const Schema
   const PrefilterPlan& plan = scan.prefilter;
   const std::vector<PropertyDefinition>& properties = schema.get_label(label).properties;
   for (const RangePredicate& predicate : plan.ranges) {
-    if (const std::optional<PropertyId> property = find_property(properties, predicate.name)) {
-      add_range(predicate, properties[property->value].type,
-                find_or_add_range(filter_.properties, *property));
-    }
+    const std::optional<PropertyId> property = find_property(properties, predicate.name);
+    if (!property) continue;
+    const ScalarType type = properties[property->value].type;
+    add_range(predicate, type, find_or_add_range(filter_.properties, *property));
+    if (predicate.comparison == BinaryOperator::kIn) add_value_set(predicate, *property, type);
   }
   if (const auto property = find_property(properties, plan.sorted_property.value_or(""))) {
     add_sort_bound(filter_.properties, *property, properties[property->value].type,
@@ -135,10 +150,26 @@ void PreparedPrefilter::add_list(const ScanNodesOperator& scan, const AdjacencyA
 // Where narrow_range is inexact or finds no match, the range stays wider, and the operator decides.
 void PreparedPrefilter::add_range(const RangePredicate& predicate, ScalarType type,
                                   ValueRange& range) {
-  const PlanExpression& source = predicate.bound;
-  const Value& bound =
-      bounds_.emplace_back(source.opcode == Opcode::kSlot ? frame_[source.slot] : source.literal);
+  const Value& bound = copy_bound(predicate);
   narrow_range(range, type, predicate.comparison, bound, bounds_.emplace_back());
+}
+
+void PreparedPrefilter::add_value_set(const RangePredicate& predicate, PropertyId property,
+                                      ScalarType type) {
+  const Value& list = copy_bound(predicate);
+  if (!is_short_list(list) || (type != ScalarType::kString && type != ScalarType::kInt)) return;
+  std::vector<Scalar>& values = value_sets_.emplace_back();
+  for (const Value& element : list.get_elements()) {
+    if (const std::optional<Scalar> value = convert_to_scalar(element, type))
+      values.push_back(*value);
+  }
+  std::ranges::find(filter_.properties, property, &PropertyFilter::property)->values = values;
+}
+
+const Value& PreparedPrefilter::copy_bound(const RangePredicate& predicate) {
+  const PlanExpression& source = predicate.bound;
+  return bounds_.emplace_back(source.opcode == Opcode::kSlot ? frame_[source.slot]
+                                                             : source.literal);
 }
 
 }  // namespace epochgraph

@@ -6,6 +6,7 @@
 #include <deque>
 #include <vector>
 
+#include "query/optimizer/planner_rules.h"
 #include "query/plan/plan.h"
 
 namespace epochgraph {
@@ -16,8 +17,9 @@ std::optional<RangePredicate> match_range(const PlanExpression& predicate,
 // True for a literal or a global slot.
 bool is_global_value(const QueryPlan& plan, const PlanExpression& expression);
 
-// Sets ScanNodesOperator::prefilter of the stage's label scans.
-void plan_scan_prefilters(const QueryPlan& plan, Stage& stage);
+// Sets ScanNodesOperator::prefilter of the stage's scans.
+void plan_scan_prefilters(const QueryPlan& plan, Stage& stage,
+                          const PlannerRuleSet& disabled_rules);
 
 // The prefilter of one label, for the constants in one frame.
 class PreparedPrefilter {
@@ -37,9 +39,12 @@ class PreparedPrefilter {
   void add_list(const ScanNodesOperator& scan, const AdjacencyAccess& access,
                 const Value& sort_bound);
   void add_range(const RangePredicate& predicate, ScalarType type, ValueRange& range);
+  void add_value_set(const RangePredicate& predicate, PropertyId property, ScalarType type);
+  const Value& copy_bound(const RangePredicate& predicate);
 
   const Frame& frame_;
-  std::deque<Value> bounds_;  // The filter's text points into these.
+  std::deque<Value> bounds_;                     // The filter's text points into these.
+  std::vector<std::vector<Scalar>> value_sets_;  // PropertyFilter::values of `filter_`.
   NodePrefilter filter_;
 };
 
