@@ -8,6 +8,8 @@ namespace epochgraph::graph_internal {
 namespace {
 
 constexpr WorkBudget kRecordCost = 50;
+// Of a node delete in the partitions that only record it.
+constexpr WorkBudget kTombstoneCost = 5;
 // An update decodes and encodes the numbers and inline strings of its whole node or row.
 constexpr std::size_t kPropertyListBytesPerUnit = 8;
 constexpr std::uint64_t kMinCountedRowCount = 4096;
@@ -30,6 +32,19 @@ void add_range_tombstones(Store& store, const Catalog& previous, TimestampMs tim
     if (live_filter)
       store.tombstones.ranges.add_tombstone(id, *live_filter, store.log.advance_clock());
   }
+}
+
+// True for a node delete whose decoding costs no more than kTombstoneCost covers.
+bool is_short_delete(std::string_view bytes) {
+  constexpr std::size_t kMaxBytes = 24;
+  return is_keyed_delete(bytes) ||
+         (bytes.size() <= kMaxBytes && peek_operation(bytes) == Operation::kDeleteNode);
+}
+
+[[gnu::always_inline]] inline NodeKey decode_delete(std::string_view bytes, Epoch epoch) {
+  const std::optional<NodeKey> key = decode_keyed_delete(bytes);
+  GRAPH_CHECK(key.has_value(), "malformed node delete in epoch {}", epoch);
+  return *key;
 }
 
 // Calls `visitor(index, dictionary)` for each string update of the edge `record`.
@@ -97,9 +112,10 @@ void Applier::read_schema() {
 std::size_t Applier::count_step_record_bytes(WorkBudget budget) const {
   std::size_t byte_count = 0;
   for (ByteReader reader = records_; next_ && budget > 0 && !reader.is_at_end();) {
-    const std::size_t size = reader.read_string().size();
-    byte_count += size;
-    budget -= kRecordCost + 2 * compute_byte_cost(size);
+    const std::string_view bytes = reader.read_string();
+    byte_count += bytes.size();
+    budget -=
+        is_short_delete(bytes) ? kTombstoneCost : kRecordCost + 2 * compute_byte_cost(bytes.size());
   }
   return byte_count;
 }
@@ -116,6 +132,12 @@ bool Applier::apply_step(WorkBudget budget, SharedLatch* latch) {
   std::size_t applied_count = 0;
   PrefetchBatch batch;
   while (budget_ > 0 && !records_.is_at_end()) {
+    if (const std::size_t delete_count = apply_delete_run(decoded_records[0].record);
+        delete_count > 0) {
+      applied_count += delete_count;
+      if (latch != nullptr) latch->admit_readers();
+      continue;
+    }
     std::size_t count = 0;
     // A third of the time. It writes only this object and the update counts of hubs.
     const auto prepare_group = [&] {
@@ -133,6 +155,50 @@ bool Applier::apply_step(WorkBudget budget, SharedLatch* latch) {
   next_->end = store_.log.get_end();
   store_.epochs.push_back(*std::exchange(next_, std::nullopt));
   return true;
+}
+
+// Every partition gets every delete, and all but one only add a tombstone.
+std::size_t Applier::apply_delete_run(Record& scratch) {
+  if (!is_short_delete(ByteReader(records_).read_string())) return 0;
+  std::array<NodeKey, kMaxDeleteRunLength> keys;
+  std::array<const NodeKey*, kGroupSize> owned_keys;
+  std::size_t count = 0;
+  std::size_t owned_count = 0;
+  for (ByteReader reader = records_;
+       count < keys.size() && owned_count < owned_keys.size() && budget_ > 0 && !reader.is_at_end();
+       records_ = reader) {
+    const std::string_view bytes = reader.read_string();
+    if (!is_short_delete(bytes)) break;
+    NodeKey& key = keys[count];
+    if (is_keyed_delete(bytes)) {
+      key = decode_delete(bytes, next_->epoch);
+    } else {
+      GRAPH_CHECK(decode_record(bytes, scratch), "malformed record in epoch {}", next_->epoch);
+      if (is_suppression(scratch)) break;
+      key = store_.catalog->make_key(scratch.node.label, scratch.node.id);
+    }
+    ++count;
+    const bool is_owned = store_.is_owner(key);
+    if (is_owned) owned_keys[owned_count++] = &key;
+    charge_work(budget_, is_owned ? kRecordCost : kTombstoneCost);
+  }
+  // The page walks of adjacent prefetches overlap.
+  for (const NodeKey& key : std::span(keys).first(count)) {
+    __builtin_prefetch(store_.tombstones.get_filter_range(key).address);
+    __builtin_prefetch(store_.tombstones.get_insertion_range(key).address);
+  }
+  for (const auto get_range : {&NodeTable::get_slot_range, &NodeTable::get_record_range}) {
+    for (const NodeKey* key : std::span(owned_keys).first(owned_count))
+      prefetch_range((store_.get_table(NodeRole::kOwned, key->label).*get_range)(*key));
+  }
+  for (const NodeKey& key : std::span(keys).first(count)) apply_node_delete(key);
+  return count;
+}
+
+void Applier::apply_node_delete(const NodeKey& key) {
+  const bool was_live = node_writer_.delete_node(key);
+  add_to_digest(key.get_hash() + (was_live ? 1 : 0));
+  if (was_live) node_activities_.erase(key);
 }
 
 inline bool Applier::suppress_upsert(DecodedRecord& decoded) {
@@ -182,10 +248,8 @@ void Applier::decode_next_record(DecodedRecord& decoded, PrefetchBatch& batch) {
     if (store_.is_owner(key)) add_target(NodeRole::kOwned, key);
   };
   if (is_keyed_delete(bytes)) {
-    const std::optional<NodeKey> key = decode_keyed_delete(bytes);
-    GRAPH_CHECK(key.has_value(), "malformed node delete in epoch {}", next_->epoch);
     decoded.record.operation = Operation::kDeleteNode;
-    decoded.node = *key;
+    decoded.node = decode_delete(bytes, next_->epoch);
     return add_node_targets();
   }
   const std::optional<EdgeCopyHeader> copy =
@@ -297,11 +361,7 @@ void Applier::apply_group(std::span<const DecodedRecord> group, SharedLatch* lat
 void Applier::apply_record(const DecodedRecord& decoded) {
   const Record& record = decoded.record;
   if (record.operation == Operation::kDeleteNode) {
-    const bool is_live = store_.is_owner(decoded.node) &&
-                         store_.find_live_node(NodeRole::kOwned, decoded.node) != nullptr;
-    add_to_digest(decoded.node.get_hash() + (is_live ? 1 : 0));
-    node_writer_.delete_node(decoded.node);
-    if (is_live) node_activities_.erase(decoded.node);
+    apply_node_delete(decoded.node);
   } else if (record.operation == Operation::kUpsertNode && store_.is_owner(decoded.node)) {
     upsert_owned_node(record, decoded.node);
   } else if (decoded.created_endpoint != nullptr) {

@@ -50,6 +50,7 @@ class Applier {
  private:
   // A step decodes this many records, follows the links to their rows together, and applies them.
   static constexpr std::size_t kGroupSize = 20;
+  static constexpr std::size_t kMaxDeleteRunLength = 48;
 
   // The half of an edge that is listed under the owned node `node`.
   struct HalfEdge {
@@ -89,6 +90,10 @@ class Applier {
   }
   // Derives the members that describe the schema from store_.catalog.
   void read_schema();
+  // Applies up to kMaxDeleteRunLength consecutive node deletes, and returns their number.
+  // `scratch` is overwritten.
+  std::size_t apply_delete_run(Record& scratch);
+  void apply_node_delete(const NodeKey& key);
   void decode_next_record(DecodedRecord& decoded, PrefetchBatch& batch);
   // If the decoded upsert is suppressed, reduces it to its remaining effect and returns true.
   bool suppress_upsert(DecodedRecord& decoded);

@@ -50,14 +50,14 @@ void NodeWriter::record_change(NodeRecord& record, const PropertyUpdate& old, co
   }
 }
 
-void NodeWriter::delete_node(const NodeKey& key) {
+bool NodeWriter::delete_node(const NodeKey& key) {
   const UndoPosition position = store_.log.advance_clock();
   store_.tombstones.add_tombstone(key, position);
   if (NodeRecord* fragment = store_.find_live_node(NodeRole::kFragment, key))
     store_.end_incarnation(NodeRole::kFragment, fragment, position);
   NodeRecord* record =
       store_.is_owner(key) ? store_.find_live_node(NodeRole::kOwned, key) : nullptr;
-  if (record == nullptr) return;
+  if (record == nullptr) return false;
   store_.end_incarnation(NodeRole::kOwned, record, position);
   for (auto entry = store_.indexes.lower_bound({key.label, PropertyId()});
        entry != store_.indexes.end() && entry->first.first == key.label; ++entry) {
@@ -67,6 +67,7 @@ void NodeWriter::delete_node(const NodeKey& key) {
     store_.first_index_retirement =
         std::min(store_.first_index_retirement, index.get_first_retired_position());
   }
+  return true;
 }
 
 }  // namespace epochgraph::graph_internal

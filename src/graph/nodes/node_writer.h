@@ -16,7 +16,8 @@ class NodeWriter {
   // Merges `updates`, which are sorted by property, into a live owned node. Moves `record`.
   void merge_properties(NodeRecord*& record, std::span<const PropertyUpdate> updates);
   // Deletes the node in every role, and its edges from all lists.
-  void delete_node(const NodeKey& key);
+  // Returns true if this partition owns the node and it was live.
+  bool delete_node(const NodeKey& key);
 
  private:
   // Ends the record's ownership of the string of `old`.

@@ -11,10 +11,13 @@ constexpr std::size_t kMinFilterWordCount = 8;
 constexpr std::size_t kMaxKeysPerFilterWord = 4;
 // A rebuild then takes about 2 ms, and its filter admits 10% of the keys with 6 million tombstones.
 constexpr std::size_t kMaxRebuiltKeyCount = 1 << 19;
-constexpr std::uint32_t kSlotIndexMask = 2 * kMaxRebuiltKeyCount - 1;
+constexpr std::size_t kMaxKeysPerChain = 3;  // On average.
+constexpr std::uint32_t kLinkIndexMask = 2 * kMaxRebuiltKeyCount - 1;
+// The element of `links` for a tombstone in `overflow`. No link has this index.
+constexpr std::uint32_t kUnlinked = kLinkIndexMask;
 
-std::uint32_t get_slot_tag(std::uint64_t hash) {
-  return static_cast<std::uint32_t>(hash) & ~kSlotIndexMask;
+std::uint32_t get_link_tag(std::uint64_t hash) {
+  return static_cast<std::uint32_t>(hash) & ~kLinkIndexMask;
 }
 
 }  // namespace
@@ -22,38 +25,38 @@ std::uint32_t get_slot_tag(std::uint64_t hash) {
 UndoPosition TombstoneSet::Generation::find_tombstone(const NodeKey& key,
                                                       UndoPosition begin) const {
   const std::uint64_t hash = compute_hash(key.low);
-  for (std::size_t slot = scale_hash(hash, table.size()); table[slot] != 0;
-       slot = (slot + 1) & (table.size() - 1)) {
-    if (get_slot_tag(table[slot]) != get_slot_tag(hash)) continue;
-    const Tombstone& first = sequence[(table[slot] & kSlotIndexMask) - 1];
-    if (first.key == key && first.position >= begin) return first.position;
+  for (std::uint32_t link = heads[scale_hash(hash, heads.size())]; link != 0;) {
+    const std::size_t index = (link & kLinkIndexMask) - 1;
+    if (get_link_tag(link) == get_link_tag(hash)) {
+      const Tombstone& first = sequence[index];
+      if (first.key == key && first.position >= begin) return first.position;
+    }
+    link = links[index];
   }
   const auto found = overflow.lower_bound({key, begin});
   return found != overflow.end() && found->key == key ? found->position : kNever;
 }
 
-void TombstoneSet::Generation::add_to_table(std::uint64_t key_low, std::size_t sequence_index) {
-  std::size_t slot = scale_hash(compute_hash(key_low), table.size());
-  while (table[slot] != 0) slot = (slot + 1) & (table.size() - 1);
-  table[slot] =
-      get_slot_tag(compute_hash(key_low)) | static_cast<std::uint32_t>(sequence_index + 1);
+inline std::uint32_t TombstoneSet::Generation::replace_head(std::uint64_t key_low,
+                                                            std::size_t sequence_index) {
+  const std::uint64_t hash = compute_hash(key_low);
+  return std::exchange(heads[scale_hash(hash, heads.size())],
+                       get_link_tag(hash) | static_cast<std::uint32_t>(sequence_index + 1));
 }
 
 void TombstoneSet::Generation::grow_table() {
-  record_work(std::ssize(sequence));
-  // Reading `sequence` in its own order avoids a cache miss per tombstone.
-  std::vector<std::uint8_t> has_slot(sequence.size() + 1);
-  for (const std::uint32_t slot : table) has_slot[slot & kSlotIndexMask] = 1;
-  table.assign(4 * table.size(), 0);
-  constexpr std::size_t kPrefetchDistance = 16;
-  for (std::size_t index = 0; index < sequence.size(); ++index) {
-    prefetch_range(
-        get_slot_range(sequence[std::min(index + kPrefetchDistance, sequence.size() - 1)].key));
-    if (has_slot[index + 1] != 0) add_to_table(sequence[index].key.low, index);
+  record_work(std::ssize(links) / 2);
+  heads.assign(4 * heads.size(), 0);
+  auto tombstone = sequence.begin();
+  std::size_t index = 0;
+  for (std::uint32_t& link : links) {
+    if (link != kUnlinked) link = replace_head(tombstone->key.low, index);
+    ++tombstone;
+    ++index;
   }
 }
 
-void TombstoneSet::add_to_filter(const NodeKey& key) {
+inline void TombstoneSet::add_to_filter(const NodeKey& key) {
   const std::uint64_t hash = compute_hash(key.low);
   filter_[scale_hash(hash, filter_.size())] |= make_filter_mask(hash);
   labels_[key.label.value] = true;
@@ -70,13 +73,13 @@ void TombstoneSet::rebuild_filter() {
 }
 
 void TombstoneSet::add_tombstone(const NodeKey& key, UndoPosition position) {
-  const std::size_t index = pending_.sequence.size();
+  const std::size_t index = pending_.size++;
   pending_.sequence.push_back({key, position});
-  if (index >= kMaxRebuiltKeyCount || may_contain_key(key.low)) {
-    pending_.overflow.insert({key, position});
-  } else {
-    if (2 * (index + 1 - pending_.overflow.size()) > pending_.table.size()) pending_.grow_table();
-    pending_.add_to_table(key.low, index);
+  const bool overflows = index >= kMaxRebuiltKeyCount || may_contain_key(key.low);
+  if (overflows) pending_.overflow.insert({key, position});
+  if (index < kMaxRebuiltKeyCount) {
+    if (index > kMaxKeysPerChain * pending_.heads.size()) pending_.grow_table();
+    pending_.links.push_back(overflows ? kUnlinked : pending_.replace_head(key.low, index));
   }
   add_to_filter(key);
   if (get_size() > kMaxKeysPerFilterWord * filter_.size() || get_size() == kMaxRebuiltKeyCount)

@@ -48,7 +48,7 @@ class TombstoneSet {
   void begin_sweep();
   void finish_sweep();
 
-  std::size_t get_size() const { return swept_.sequence.size() + pending_.sequence.size(); }
+  std::size_t get_size() const { return swept_.size + pending_.size; }
   // True if finish_sweep would drop the tombstone at `position`.
   bool is_swept(UndoPosition position) const {
     return !swept_.sequence.empty() && position <= swept_.sequence.back().position;
@@ -76,7 +76,7 @@ class TombstoneSet {
     return {&filter_[scale_hash(compute_hash(key.low), filter_.size())], 1};
   }
   // What add_tombstone writes besides the filter.
-  MemoryRange get_insertion_range(const NodeKey& key) const { return pending_.get_slot_range(key); }
+  MemoryRange get_insertion_range(const NodeKey& key) const { return pending_.get_head_range(key); }
   // The position of the tombstone or range tombstone that deleted row `index`, or kNever.
   UndoPosition find_death(const ListId& list, const EdgeBlock& block, std::size_t index) const {
     const UndoPosition death = find_neighbor_death(list, block, index);
@@ -95,18 +95,20 @@ class TombstoneSet {
   struct Generation {
     // The first tombstone of `key` at or after `begin`, or kNever.
     UndoPosition find_tombstone(const NodeKey& key, UndoPosition begin) const;
-    void add_to_table(std::uint64_t key_low, std::size_t sequence_index);
+    // Makes the tombstone at `sequence_index` the head of its chain, and returns the previous head.
+    std::uint32_t replace_head(std::uint64_t key_low, std::size_t sequence_index);
     void grow_table();
-    MemoryRange get_slot_range(const NodeKey& key) const {
-      return {&table[scale_hash(compute_hash(key.low), table.size())], 1};
+    MemoryRange get_head_range(const NodeKey& key) const {
+      return {&heads[scale_hash(compute_hash(key.low), heads.size())], 1};
     }
 
     std::deque<Tombstone> sequence;  // By position.
-    // Finds a key's first tombstone by linear probing. A slot is 0, or 1 + an index of `sequence`
-    // below some bits of the key's hash.
-    std::vector<std::uint32_t> table{0};
-    // Those that `table` may lack: of keys that the filter admitted already, or past its size
-    // limit.
+    std::size_t size = 0;            // Of `sequence`, which would compute it.
+    // A chained hash table of each key's first tombstone, so an insert reads no other entry. A link
+    // is 0, or 1 + an index of `sequence` below some bits of that key's hash.
+    std::vector<std::uint32_t> heads{0};
+    std::deque<std::uint32_t> links;  // By index of `sequence`, up to the table's size limit.
+    // Those that the table lacks: of keys that the filter admitted already, or past its size limit.
     absl::btree_set<Tombstone> overflow;
     // The last write of each row whose neighbor's newest tombstone was then in this generation.
     absl::btree_map<std::pair<ListId, EdgeKey>, UndoPosition> writes;
