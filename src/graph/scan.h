@@ -68,6 +68,12 @@ struct TieFilter {
   ValueRange edge_id;
 };
 
+// An estimate of how the values of one property are spread over a list.
+struct ValueDistribution {
+  bool may_increase = true;           // Along the list.
+  std::uint64_t edges_per_value = 0;  // Of an int or a timestamp, if its range has no gaps.
+};
+
 // A list begins with the edges that have no id, a small int id or no time, by (id, neighbor). The
 // others follow by (time, id, neighbor); see EdgeKey. An edge id equality is a seek, and so is
 // `neighbor` if the type declares no id. Otherwise `neighbor` may filter the whole list: prefer the
@@ -117,8 +123,8 @@ struct ScanCursor {
   State state = State::kStart;
   std::array<std::uint64_t, 4> position{};
   std::uint64_t edge_order = 0;  // See EdgeOrderHistory.
-  // The caller's record that it inverted EdgeScan::is_descending. No scan changes it.
-  bool is_reversed = false;
+  // Up to three bits in which the caller records how it chose the parameters. No scan changes them.
+  std::uint8_t caller_flags = 0;
 
   bool is_done() const { return state == State::kDone; }
   // After a visitor has suspended scan_nodes or scan_edges, these make the scan resume with the
@@ -126,7 +132,7 @@ struct ScanCursor {
   void revisit_node() { --position[1]; }
   void revisit_edge() { --position[2]; }
 
-  // `edge_order` and `is_reversed` are encoded only if they are set, which requires cluster
+  // `edge_order` and `caller_flags` are encoded only if they are set, which requires cluster
   // version 4.
   void encode(ByteWriter& writer) const;
   void decode(ByteReader& reader);

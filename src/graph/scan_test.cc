@@ -22,12 +22,12 @@ TEST(ScanCursorTest, HasTheBytesOfVersion3UnlessATimePropertyIsDropped) {
   EXPECT_EQ(decoded.edge_order, 5U);
 }
 
-TEST(ScanCursorTest, KeepsItsDirection) {
-  for (const bool is_reversed : {false, true}) {
-    const ScanCursor cursor{.state = ScanCursor::State::kInTable, .is_reversed = is_reversed};
+TEST(ScanCursorTest, KeepsItsCallerFlags) {
+  for (std::uint8_t flags = 0; flags < 8; ++flags) {
+    const ScanCursor cursor{.state = ScanCursor::State::kInTable, .caller_flags = flags};
     const auto decoded = get_or_throw(decode_from_string<ScanCursor>(encode_to_string(cursor)));
     EXPECT_EQ(decoded.state, cursor.state);
-    EXPECT_EQ(decoded.is_reversed, is_reversed);
+    EXPECT_EQ(decoded.caller_flags, flags);
   }
 }
 

@@ -3,7 +3,7 @@
 #include <bit>
 #include <vector>
 
-#include "graph/adjacency/column_trend.h"
+#include "graph/adjacency/column_sample.h"
 #include "graph/adjacency/edge_scanner.h"
 #include "graph/apply/prefetcher.h"
 #include "graph/nodes/node_prefilter.h"
@@ -271,15 +271,15 @@ void Snapshot::scan_edges(const EdgeScan& scan, ScanCursor& cursor, WorkBudget& 
                                     .scan_tree(list->tree, position, budget, visitor));
   cursor = {is_done ? ScanCursor::State::kDone : ScanCursor::State::kInTable,
             std::bit_cast<CursorWords>(position),
-            store_->get_edge_order(scan.list.edge_type, *state_), cursor.is_reversed};
+            store_->get_edge_order(scan.list.edge_type, *state_), cursor.caller_flags};
 }
 
-bool Snapshot::may_increase_along_list(const EdgeScan& scan, PropertyId property) const {
+ValueDistribution Snapshot::estimate_distribution(const EdgeScan& scan, PropertyId property) const {
   const NodeRecord* record = find_edge_record(scan);
   const AdjacencyList* list = record != nullptr ? record->find_list(scan.list) : nullptr;
-  return list == nullptr ||
-         may_increase_along_tree(list->tree,
-                                 store_->layouts[scan.list.edge_type.value].get_column(property));
+  if (list == nullptr) return {};
+  return sample_column(list->tree, list->row_count,
+                       store_->layouts[scan.list.edge_type.value].get_column(property));
 }
 
 std::uint64_t Snapshot::estimate_degree(const NodeKey& key, const AdjacencyKey& list) const {

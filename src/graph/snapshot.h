@@ -167,9 +167,8 @@ class Snapshot {
   // A constant-time estimate, from the latest state and including entries that await their purge.
   std::uint64_t estimate_degree(const NodeKey& key, const AdjacencyKey& list) const;
 
-  // False if the list of `scan` has several blocks, and a sample of its latest values of
-  // `property`, which is no string, shows no upward trend.
-  bool may_increase_along_list(const EdgeScan& scan, PropertyId property) const;
+  // From a sample of the latest values of `property`, which is no string, in the list of `scan`.
+  ValueDistribution estimate_distribution(const EdgeScan& scan, PropertyId property) const;
 
   // Loads what later reads of `keys` need into the CPU cache, overlapping the cache misses. Best
   // with 4 to 64 keys. Keys that are not stored in their snapshot are ignored.

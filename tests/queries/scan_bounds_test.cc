@@ -107,6 +107,7 @@ TEST_P(ScanBoundsTest, TieBoundsKeepTheAnswers) {
   std::vector<std::string> texts;
   for (const char* match :
        {"<-[t:SENT]-(a)", "<-[t:PAID]-(a) WHERE t.day < 20", "<-[t]-(a) WHERE t.day = 7",
+        "<-[t:SENT]-(a) WHERE t.day > -2 AND t.day < 9 AND a.risk < 20",
         "<-[t:SENT]-(a) WHERE t.day >= 3 AND t.day <= 20 AND a.tier < 9"}) {
     for (const char* key : {"day DESC", "day", "fee DESC", "batch DESC"}) {
       for (const char* rest : {"t.id LIMIT 10", "t.id DESC, a.id SKIP 4 LIMIT 3"}) {
@@ -116,6 +117,9 @@ TEST_P(ScanBoundsTest, TieBoundsKeepTheAnswers) {
       }
     }
   }
+  texts.emplace_back(
+      "MATCH (:Account {id: 0})<-[t:SENT]-() WHERE t.day < 9 RETURN t.id ORDER BY t.day DESC, t.id "
+      "LIMIT 500");
   texts.emplace_back(
       "UNWIND [5, 29] AS last RETURN COLLECT { MATCH (:Account {id: 0})<-[t:SENT]-() "
       "WHERE t.day <= last RETURN t.id ORDER BY t.day DESC, t.id LIMIT 4 } ORDER BY last");
@@ -131,6 +135,16 @@ TEST_P(ScanBoundsTest, TieBoundsSkipTheEdgesThatTieWithTheLastRow) {
     const std::uint64_t unbounded_count = counters_.edge_count;
     query_rows(text, cluster_->get_epoch());
     EXPECT_LT(2 * counters_.edge_count, unbounded_count) << text;
+  }
+}
+
+TEST_P(ScanBoundsTest, EdgesWithTheBestValueOfTheirFilterAreReadFirst) {
+  for (const char* rest : {"t.day < 20 RETURN t.id ORDER BY t.day DESC, t.id LIMIT 10",
+                           "t.day >= 5 RETURN t.id ORDER BY t.day, t.id LIMIT 10"}) {
+    query_rows(fmt::format("MATCH (:Account {{id: 0}})<-[t:SENT]-() WHERE {}", rest),
+               cluster_->get_epoch());
+    // Each page of each partition has its own sink.
+    EXPECT_LE(counters_.edge_count, 12 * counters_.sub_request_count) << rest;
   }
 }
 

@@ -85,37 +85,6 @@ void GraphReader::evaluate_bounds(const std::vector<RangePredicate>& ranges,
   }
 }
 
-void GraphReader::apply_sort_bound(const PushedSortKey& key, const AdjacencyAccess& list,
-                                   const SortBound& bound) {
-  const FieldAccess& field = list.load_fields[key.load];
-  if (field.kind == Kind::kId)
-    narrow_to_sort_bound(edge_scan_.edge_id, field.type, key.is_descending, bound.value);
-  if (field.kind != Kind::kProperty) return;
-  add_sort_bound(filters_, field.property, field.type, key.is_descending, bound.value);
-  if (!bound.edge_id.is_int() || field.type == ScalarType::kString) return;
-  const std::optional<Scalar> value = convert_to_scalar(bound.value, field.type);
-  if (!value) return;
-  tie_filter_ = {field.property, *value};
-  narrow_to_sort_bound(tie_filter_.edge_id, ScalarType::kInt,
-                       key.id_order == PushedSortKey::IdOrder::kDescending, bound.edge_id);
-  edge_scan_.tie_filter = &tie_filter_;
-}
-
-// Values that increase along the list, such as times, are read from their better end, since each
-// would otherwise replace the bound. Others are read from the end at which ties sort first.
-void GraphReader::select_scan_direction(const PushedSortKey& key, const AdjacencyAccess& list,
-                                        const Snapshot& snapshot, ScanCursor& cursor) {
-  using IdOrder = PushedSortKey::IdOrder;
-  const FieldAccess& field = list.load_fields[key.load];
-  if (cursor.state == ScanCursor::State::kStart) {
-    cursor.is_reversed =
-        key.id_order == (key.is_descending ? IdOrder::kAscending : IdOrder::kDescending) &&
-        field.kind == Kind::kProperty && field.type != ScalarType::kString &&
-        !snapshot.may_increase_along_list(edge_scan_, field.property);
-  }
-  edge_scan_.is_descending = key.is_descending != cursor.is_reversed;
-}
-
 // For <> and IN.
 Narrowing GraphReader::add_string_set(const FieldAccess& field, BinaryOperator comparison,
                                       std::size_t range_index) {
@@ -324,14 +293,14 @@ bool GraphReader::expand_edges(const ExpandOperator& expand, const Snapshot& sna
     if (!prepare_filters(expand, list)) continue;
     scan.edge_id = edge_id_range_;
     scan.tie_filter = nullptr;
-    if (expand.sort_key) apply_sort_bound(*expand.sort_key, list, sort_bound);
+    scan.is_descending = false;
+    if (expand.sort_key)
+      prepare_sorted_scan(*expand.sort_key, list, sort_bound, snapshot, cursor.scan);
     scan.filters = filters_;
     prepare_exclusions(expand, scan);
     if (!expand.loads.empty() && expand.loads.back().kind == Kind::kIsSoleMatch)
       has_sole_match_ = has_sole_match(scan, snapshot);
     if (!context_.expanded_list) context_.expanded_list = list.key;
-    scan.is_descending = false;
-    if (expand.sort_key) select_scan_direction(*expand.sort_key, list, snapshot, cursor.scan);
     scan.folder = &expand == folded_expansion_ && !list.counts_neighbors ? folder_.get() : nullptr;
     if (scan.folder != nullptr) folder_->start(expand, list);
     if (expand.counts_edges
@@ -339,6 +308,7 @@ bool GraphReader::expand_edges(const ExpandOperator& expand, const Snapshot& sna
             : !scan_list(expand, list, scan, snapshot, cursor.scan, target, visitor)) {
       return false;
     }
+    if (expand.sort_key && has_next_pass(cursor.scan)) return false;
   }
   return true;
 }

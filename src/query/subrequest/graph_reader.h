@@ -124,11 +124,13 @@ class GraphReader {
     if (value.get_byte_size() > sizeof(Value)) context_.charge_bytes(value.get_byte_size());
   }
   void evaluate_bounds(const std::vector<RangePredicate>& ranges, std::vector<Value>& bounds);
-  // These two change `edge_scan_`.
-  void apply_sort_bound(const PushedSortKey& key, const AdjacencyAccess& list,
-                        const SortBound& bound);
-  void select_scan_direction(const PushedSortKey& key, const AdjacencyAccess& list,
-                             const Snapshot& snapshot, ScanCursor& cursor);
+  // These are in graph_reader_sorted.cc, for ExpandOperator::sort_key. The first completes
+  // `edge_scan_` and `filters_` for the next part of the list.
+  void prepare_sorted_scan(const PushedSortKey& key, const AdjacencyAccess& list,
+                           const SortBound& bound, const Snapshot& snapshot, ScanCursor& cursor);
+  // True if the list is not exhausted once `cursor` is done.
+  static bool has_next_pass(const ScanCursor& cursor);
+  void apply_sort_bound(const PushedSortKey& key, const FieldAccess& field, const SortBound& bound);
   bool scan_list(const ExpandOperator& expand, const AdjacencyAccess& list, EdgeScan& scan,
                  const Snapshot& snapshot, ScanCursor& cursor, const BatchTarget& target,
                  RowVisitor visitor);

@@ -4,9 +4,7 @@
 #include <cmath>
 
 namespace epochgraph {
-namespace {
 
-// Keeps the tighter of `bound` and the range's lower or upper end, which is null for a string.
 void narrow_end(ValueRange& range, bool is_lower, const Scalar& bound, bool includes_bound) {
   const auto is_less = [](const Scalar& left, const Scalar& right) {
     return left.type == ScalarType::kFloat ? left.get_float() < right.get_float()
@@ -21,8 +19,6 @@ void narrow_end(ValueRange& range, bool is_lower, const Scalar& bound, bool incl
     includes_end &= includes_bound;
   }
 }
-
-}  // namespace
 
 Narrowing narrow_range(ValueRange& range, ScalarType type, BinaryOperator comparison,
                        const Value& bound) {

@@ -14,6 +14,9 @@ namespace epochgraph {
 // With kInexact, the range still admits values that fail the comparison.
 enum class Narrowing : std::uint8_t { kExact, kInexact, kEmpty };
 
+// Keeps the tighter of `bound` and the range's lower or upper end, which is null for a string.
+void narrow_end(ValueRange& range, bool is_lower, const Scalar& bound, bool includes_bound);
+
 // Restricts `range` to the values of `type` that satisfy `comparison`, one of = < <= > >=, with
 // `bound`. <> and IN are inexact, and leave it unchanged.
 Narrowing narrow_range(ValueRange& range, ScalarType type, BinaryOperator comparison,

@@ -116,7 +116,7 @@ struct OperatorCursor {
     index = next_index;
     scan.state = ScanCursor::State::kStart;
     scan.position = {};
-    scan.is_reversed = false;
+    scan.caller_flags = 0;
     if (next_index == 0) row_count = 0;  // The chunks continue across lists.
   }
   bool is_started() const { return index > 0 || scan.state != ScanCursor::State::kStart; }
