@@ -3,11 +3,14 @@
 #include <absl/strings/escaping.h>
 #include <absl/strings/str_replace.h>
 #include <absl/strings/str_split.h>
+#include <openssl/evp.h>
 #include <sodium.h>
 
+#include <memory>
 #include <mutex>
 
 #include "base/bytes.h"
+#include "base/check.h"
 #include "base/text.h"
 
 namespace epochgraph {
@@ -21,9 +24,18 @@ std::string_view get_role_name(AccessRole role) {
   return kRoleNames[static_cast<std::size_t>(role)];
 }
 
+// Every request needs one. OpenSSL uses the CPU's SHA instructions, and libsodium does not.
 std::array<unsigned char, 32> compute_digest(std::string_view token) {
+  // Looking up the algorithm would cost more than the hash.
+  static const EVP_MD* const algorithm = EVP_MD_fetch(nullptr, "SHA256", nullptr);
+  thread_local const std::unique_ptr<EVP_MD_CTX, decltype(&EVP_MD_CTX_free)> context(
+      EVP_MD_CTX_new(), EVP_MD_CTX_free);
   std::array<unsigned char, 32> digest{};
-  crypto_hash_sha256(digest.data(), get_unsigned_data(token), token.size());
+  GRAPH_CHECK(algorithm != nullptr && context != nullptr &&
+                  EVP_DigestInit_ex(context.get(), algorithm, nullptr) == 1 &&
+                  EVP_DigestUpdate(context.get(), token.data(), token.size()) == 1 &&
+                  EVP_DigestFinal_ex(context.get(), digest.data(), nullptr) == 1,
+              "OpenSSL failed to compute the SHA-256 of {} bytes", token.size());
   return digest;
 }
 

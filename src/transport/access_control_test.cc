@@ -28,6 +28,11 @@ TEST(AccessControlTest, GrantsEachRoleItsOperationsOnly) {
   }
 }
 
+TEST(AccessControlTest, StoresTheSha256OfAToken) {
+  EXPECT_EQ(format_token_line(AccessRole::kRead, "abc"),
+            "read sha256:ba7816bf8f01cfea414140de5dae2223b00361a396177a9cb410ff61f20015ad");
+}
+
 TEST(AccessControlTest, ReadsEveryLineEndingAndAByteOrderMark) {
   for (const char* line_end : {"\n", "\r\n", "\r"}) {
     AccessControl access;
