@@ -11,6 +11,9 @@ namespace {
 
 constexpr std::size_t kMaxLeafValueCount = 128;
 constexpr std::size_t kMaxFanout = 32;
+// A leaf grows by one size class of the allocator, instead of doubling. It shrinks once two are
+// free.
+constexpr std::size_t kLeafGrowthCount = 16;
 
 template <typename Element>
 std::vector<Element> take_upper_half(std::vector<Element>& elements) {
@@ -49,6 +52,8 @@ std::uint64_t CountedMultiset::count_values_from(std::int64_t min_value) const {
 void CountedMultiset::Node::add_value(std::int64_t value) {
   max_value = value_count++ == 0 ? value : std::max(max_value, value);
   if (children.empty()) {
+    if (values.size() == values.capacity())
+      values.reserve((values.size() / kLeafGrowthCount + 1) * kLeafGrowthCount);
     values.insert(std::ranges::upper_bound(values, value), value);
     return;
   }
@@ -62,7 +67,7 @@ void CountedMultiset::Node::remove_value(std::int64_t value) {
     const auto found = std::ranges::lower_bound(values, value);
     GRAPH_CHECK(found != values.end() && *found == value, "multiset lacks the value {}", value);
     values.erase(found);
-    if (values.size() < values.capacity() / 4) values.shrink_to_fit();
+    if (values.size() + 2 * kLeafGrowthCount <= values.capacity()) values.shrink_to_fit();
   } else {
     const auto child = find_child(value);
     child->remove_value(value);
