@@ -2,6 +2,7 @@
 
 One entry for each design decision: the problem, the options, the measurements and what failed. The
 figures are those of the commits that they describe; [docs/](../docs) has the current ones.
+Some commit ids [no longer resolve](design/unreleased-work.md#commit-ids-that-no-longer-resolve).
 
 | Entry | Subject |
 | --- | --- |

@@ -5,7 +5,7 @@
 At c94d669c the standard profile had a p99 of 2.7 ms on 13.2 cores, against targets of 2 ms and 7. Payment to score took 28 ms instead of 16, and Bolt's p99 was 18 ms or more.
 **All four targets are still missed.** Small client pools, new connections and Bolt became faster.
 
-One build switched the variants at run time; commit fb9d64e9 has that patch. Answers were not checked. *Idle* is a 32-core machine at peak load and scale 0.25, with two
+One build switched the variants at run time (fb9d64e9). Answers were not checked. *Idle* is a 32-core machine at peak load and scale 0.25, with two
 samples of one second per variant. *Busy* is 10 reserved CPUs of a machine that compiled on its others, with the data in memory: equal runs differ by up to half, so only large or repeated differences count.
 
 ## Adopted

@@ -21,3 +21,12 @@ is commit 25a88fa. The next commit returned to 93a4d2e, because 0.2.1 only fixed
 | Late replies under query overload | [PROMISE-6](../bugs/PROMISE-6-late-replies.md), open |
 | A slow restart at scale 1; gateways that withdrew without a fault | CRASH-32, open; PROMISE-5 |
 | The production profile misses its targets on one machine | Speed work; not examined |
+
+## Commit ids that no longer resolve
+
+The commits between c94d669c and b49d1c7b were lost as well, and their final tree was committed again in six parts.
+
+| Ids | What they were |
+| --- | --- |
+| 00be0455, 013b2f1f, 4926c91c, 7ce944aa, 86b8fdd7, 9f08e9e1, b7bd062e, bd7ed2fc, c06067c4, c134eb64, cd6b486c, ef37ebc9 | States between those two commits, on which figures were measured or checks ran |
+| 16ec2a11, 7d732677, ba81a2c0, fb9d64e9 | Experiments that lost. Their code is gone; their entries describe it. |
