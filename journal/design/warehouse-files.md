@@ -65,21 +65,23 @@ Decoding was 36% of a dry run's CPU time, or about 170 ns a row, all on one thre
 | Option | Verdict |
 | --- | --- |
 | One thread for each column | By the profile, the string column alone is 40% of that work. Not built. |
-| Share decompressed pages among threads | Each string takes an atomic reference to its page, on which the threads would contend. Not built. |
 | **Divide the group into segments of 262,144 rows, to which each thread skips** | Chosen. The library skips a page by its header, and a thread only moves forward, so it decodes each dictionary once. |
 
-The first version divided every group. DuckDB writes pages of up to 100 MB, which each of eight threads then decompressed: the process took 2.3 GB instead of 0.4, and twice the CPU time.
-Now a group stays with one thread if its first pages together exceed 48 MiB, or if it is in S3, where each thread would download all of it. **Those two cases are no faster than before.**
-The segments depend only on the footer, so a file has one fingerprint in both locations.
+DuckDB writes pages of up to 100 MB. In the first version each of eight threads decompressed them: the process took 2.3 GB instead of 0.4, and twice the CPU time. The second left such a group to one thread, and so gained nothing.
+Now the threads share each page while any of them uses it. Every decoded string increments its page's reference count, so each thread wraps the page in a count of its own.
 
-`import --dry-run --threads 8` of 5 million rows, on five CPUs of a machine with a load average of 125; three alternating runs. These CPUs cannot show the gain of eight decoders.
+A group in S3 stays with one thread, since each would download all of it. The segments depend only on the footer, so a file has one fingerprint in both locations.
 
-| File | Seconds before | After | CPU seconds after | Peak MB before; after |
+`import --dry-run --threads 8` of 5 million rows, on five CPUs of a machine with a load average above 100; three alternating runs. These CPUs cannot show the gain of more decoders; `scripts/bench-import` is for an idle machine.
+
+| File | Seconds before | After | CPU seconds before; after | Peak MB before; after |
 | --- | --- | --- | --- | --- |
-| CSV | 0.78 to 1.02 | 0.87 to 1.14 | 2.9 to 3.6 | 92; 92 |
-| pyarrow, groups of a million rows | 0.80 to 0.97 | 0.66 to 0.95 | 2.1 to 2.4 | 470; 190 |
-| pyarrow, one group | 0.82 to 1.01 | 0.75 to 0.86 | 2.0 to 2.4 | 140; 190 |
-| DuckDB, one group | 1.58 to 2.05 | 1.65 to 1.96 | 2.8 to 3.2 | 345; 345 |
+| CSV | 0.73 to 0.97 | 0.89 to 1.09 | 2.9; 3.2 | 95; 95 |
+| pyarrow, groups of a million rows | 0.91 to 0.98 | 0.82 to 0.97 | 2.6; 2.4 | 470; 200 |
+| pyarrow, one group | 0.91 to 1.08 | 0.82 to 0.98 | 2.4; 2.3 | 150; 180 |
+| DuckDB, one group | 1.90 to 2.25 | 1.45 to 1.59 | 3.5; 3.8 | 340; 510 |
+
+The last file stays slower than CSV on these CPUs. Its million card ids are one dictionary, and a quarter of the CPU time is copying from memory that no cache holds.
 
 Not measured: a store with real latency. The headers of part files, and a CSV file's ranges, are fetched one after another.
 

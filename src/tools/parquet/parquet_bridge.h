@@ -58,14 +58,12 @@ struct ParquetRows {
   std::uint64_t row_count = 0;
 };
 
-// Each column is read ahead by `window_bytes`.
-ParquetReaderHandle* parquet_open_reader(const ParquetHost* host, std::uint64_t file_size,
-                                         std::size_t window_bytes);
+// Each column is read ahead by `window_bytes`. Readers with an equal `file_id` must have the same
+// file, and share its decompressed pages.
+ParquetReaderHandle* parquet_open_reader(const ParquetHost* host, std::uintptr_t file_id,
+                                         std::uint64_t file_size, std::size_t window_bytes);
 // Returns -1 if `index` is past the last row group.
 std::int64_t parquet_get_group_row_count(const ParquetReaderHandle* reader, std::size_t index);
-// The decompressed size of one page of every column. Returns the maximum if a header is damaged.
-std::uint64_t parquet_estimate_page_bytes(const ParquetReaderHandle* reader,
-                                          std::size_t group_index);
 // Returns false if `index` is past the last column.
 bool parquet_get_column(const ParquetReaderHandle* reader, std::size_t index,
                         ParquetInputColumn* column);

@@ -1,5 +1,7 @@
 #include "tools/parquet/parquet_file.h"
 
+#include <absl/base/dynamic_annotations.h>
+
 #include "base/text.h"
 #include "tools/location.h"
 
@@ -13,7 +15,6 @@ constexpr std::string_view kMagics[] = {"PAR1", "PARE"};
 constexpr std::uint64_t kMinSegmentRowCount = 100'000;
 constexpr std::uint64_t kMaxSegmentRowCount = 1 << 18;
 constexpr std::uint64_t kMaxSegmentsPerGroup = 1 << 10;
-constexpr std::uint64_t kMaxRepeatedPageBytes = 48 << 20;
 // An object store needs few, large requests. A local reader skips pages by their headers.
 constexpr std::size_t kS3WindowBytes = 4 << 20;
 constexpr std::size_t kLocalWindowBytes = 16 << 10;
@@ -26,6 +27,15 @@ static_assert(get_tag(ScalarType::kNull) == ParquetTag::kNull &&
               get_tag(ScalarType::kBool) == ParquetTag::kBool &&
               get_tag(ScalarType::kString) == ParquetTag::kText &&
               get_tag(ScalarType::kTimestamp) == ParquetTag::kTimestamp);
+
+// The bridge is not instrumented, so ThreadSanitizer does not see the locks of its shared pages.
+class SharedPageAccess {
+ public:
+  SharedPageAccess() { ABSL_ANNOTATE_IGNORE_READS_AND_WRITES_BEGIN(); }
+  SharedPageAccess(const SharedPageAccess&) = delete;
+  SharedPageAccess& operator=(const SharedPageAccess&) = delete;
+  ~SharedPageAccess() { ABSL_ANNOTATE_IGNORE_READS_AND_WRITES_END(); }
+};
 
 template <typename Function>
 bool run_callback(void* context, const Function& function) noexcept {
@@ -95,7 +105,7 @@ void ParquetCallbacks::throw_failure(std::string_view context) const {
   throw_error(ErrorCode::kInvalidRequest, "{}: {}", context, truncate_text(message, 300));
 }
 
-ParquetReader::ParquetReader(std::string path, std::unique_ptr<File> file)
+ParquetReader::ParquetReader(std::string path, std::unique_ptr<File> file, const void* file_id)
     : path_(std::move(path)), file_(std::move(file)) {
   callbacks_.read_bytes = [this](std::uint64_t offset, std::span<char> output) {
     const std::string bytes = get_or_throw(file_->read_at(offset, output.size()));
@@ -104,9 +114,15 @@ ParquetReader::ParquetReader(std::string path, std::unique_ptr<File> file)
     bytes.copy(output.data(), output.size());
   };
   const ParquetHost host = callbacks_.make_host();
-  handle_.reset(parquet_open_reader(&host, get_or_throw(file_->get_size()),
-                                    is_s3_location(path_) ? kS3WindowBytes : kLocalWindowBytes));
+  handle_.reset(parquet_open_reader(
+      &host, std::bit_cast<std::uintptr_t>(file_id != nullptr ? file_id : this),
+      get_or_throw(file_->get_size()), is_s3_location(path_) ? kS3WindowBytes : kLocalWindowBytes));
   if (!handle_) callbacks_.throw_failure(path_ + ": cannot read the Parquet footer");
+}
+
+ParquetReader::~ParquetReader() {
+  const SharedPageAccess access;
+  handle_.reset();
 }
 
 ParquetLayout ParquetReader::read_layout() const {
@@ -122,15 +138,9 @@ ParquetLayout ParquetReader::read_layout() const {
     // A footer may claim any counts, so the segments grow with their sum.
     const std::uint64_t max_part_size =
         std::max(kMaxSegmentRowCount, (row_count + count) / kMaxSegmentsPerGroup);
-    // Each reader of a group would download all of it, or decompress the same large pages.
-    const bool needs_one_reader =
-        std::cmp_greater(count, max_part_size) &&
-        (is_s3_location(path_) ||
-         parquet_estimate_page_bytes(handle_.get(), index) > kMaxRepeatedPageBytes);
     for (std::uint64_t offset = 0; std::cmp_less(offset, count); offset += max_part_size) {
       if (offset > 0 || segments.empty() || segments.back().row_count >= kMinSegmentRowCount)
-        segments.push_back({.first_row = row_count + offset + 1,
-                            .needs_same_reader = offset > 0 && needs_one_reader});
+        segments.push_back({.first_row = row_count + offset + 1, .is_inside_group = offset > 0});
       segments.back().row_count += std::min(max_part_size, count - offset);
     }
     row_count += count;
@@ -146,7 +156,7 @@ void ParquetReader::select_segment(const ParquetSegment& segment) {
 
 std::uint64_t ParquetReader::read_rows(std::size_t min_bytes, std::string& rows) {
   ParquetRows result;
-  if (!parquet_read_rows(handle_.get(), min_bytes, &result)) {
+  if (const SharedPageAccess access; !parquet_read_rows(handle_.get(), min_bytes, &result)) {
     callbacks_.throw_failure(
         fmt::format("{}: cannot read the Parquet data at or after row {}", path_, next_row_));
   }

@@ -49,7 +49,7 @@ struct ParquetColumn {
 struct ParquetSegment {
   std::uint64_t first_row = 1;
   std::uint64_t row_count = 0;
-  bool needs_same_reader = false;  // Only the previous segment's reader can reach it cheaply.
+  bool is_inside_group = false;  // Its reader has to pass the group's earlier rows.
   bool operator==(const ParquetSegment&) const = default;
 };
 
@@ -63,7 +63,9 @@ struct ParquetLayout {
 
 class ParquetReader {
  public:
-  ParquetReader(std::string path, std::unique_ptr<File> file);
+  // Readers with the same `file_id` share the file's decompressed pages. It outlives them.
+  ParquetReader(std::string path, std::unique_ptr<File> file, const void* file_id = nullptr);
+  ~ParquetReader();
   ParquetReader(const ParquetReader&) = delete;
   ParquetReader& operator=(const ParquetReader&) = delete;
 

@@ -16,8 +16,10 @@ ParquetPrefetcher::ParquetPrefetcher(std::span<const std::unique_ptr<EventMappin
   for (std::size_t index = 0; index < mappings.size(); ++index) {
     const auto* mapping = dynamic_cast<const ParquetEventMapping*>(mappings[index].get());
     if (mapping == nullptr) continue;
+    // Threads that divided a row group would each download all of it.
+    const bool divides_groups = !is_s3_location(mapping->get_header().get_source().path);
     for (const ParquetSegment& segment : mapping->get_layout().segments) {
-      if (!segment.needs_same_reader) tasks_.push_back({index, mapping});
+      if (divides_groups || !segment.is_inside_group) tasks_.push_back({index, mapping});
       tasks_.back().segments.push_back(segment);
     }
   }
@@ -46,7 +48,7 @@ void ParquetPrefetcher::decode_segments() {
     try {
       if (std::exchange(open_mapping, task.mapping) != task.mapping) {
         const std::string& path = task.mapping->get_header().get_source().path;
-        task.mapping->select_columns(reader.emplace(path, open_for_reading(path)));
+        task.mapping->select_columns(reader.emplace(path, open_for_reading(path), task.mapping));
       }
       for (const ParquetSegment& segment : task.segments) {
         if (!decode_segment(task, segment, *reader, queue)) break;

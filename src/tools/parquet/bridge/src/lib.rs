@@ -3,6 +3,7 @@
 
 mod column_input;
 mod reader;
+mod shared_pages;
 mod values;
 mod writer;
 
@@ -105,20 +106,16 @@ pub struct Rows {
 #[unsafe(no_mangle)]
 pub extern "C" fn parquet_open_reader(
     host: &Host,
+    file_id: usize,
     file_size: u64,
     window_bytes: usize,
 ) -> Option<Box<Reader>> {
-    host.catch_failure(|| Reader::open_file(*host, file_size, window_bytes)).map(Box::new)
+    host.catch_failure(|| Reader::open_file(*host, file_id, file_size, window_bytes)).map(Box::new)
 }
 
 #[unsafe(no_mangle)]
 pub extern "C" fn parquet_get_group_row_count(reader: &Reader, index: usize) -> i64 {
     reader.get_group_row_count(index).unwrap_or(-1)
-}
-
-#[unsafe(no_mangle)]
-pub extern "C" fn parquet_estimate_page_bytes(reader: &Reader, group_index: usize) -> u64 {
-    reader.host.catch_failure(|| reader.estimate_page_bytes(group_index)).unwrap_or(u64::MAX)
 }
 
 #[unsafe(no_mangle)]

@@ -1,18 +1,19 @@
 //! Reads the selected columns of a file in batches, and transposes them into rows.
 
+use std::hash::{BuildHasher, RandomState};
 use std::ops::Range;
 use std::sync::Arc;
 
 use parquet::basic::Repetition;
-use parquet::column::page::PageReader;
 use parquet::column::reader::{ColumnReader, ColumnReaderImpl, get_column_reader};
 use parquet::data_type::DataType;
 use parquet::errors::{ParquetError, Result};
-use parquet::file::metadata::{ColumnChunkMetaData, ParquetMetaData, ParquetMetaDataReader};
+use parquet::file::metadata::{ParquetMetaData, ParquetMetaDataReader};
 use parquet::file::serialized_reader::SerializedPageReader;
 
 use crate::Host;
 use crate::column_input::ColumnInput;
+use crate::shared_pages::{PageKey, SharedPageReader};
 use crate::values::{Meaning, Tag, append_bytes, append_integer, append_word, resolve_meaning};
 
 const BATCH_ROW_COUNT: u64 = 1024;
@@ -114,6 +115,7 @@ pub struct Reader {
     pub host: Host,
     pub columns: Vec<Column>,
     pub output: Vec<u8>,
+    file_id: usize,
     file_size: u64,
     metadata: ParquetMetaData,
     window_bytes: usize,
@@ -125,7 +127,12 @@ pub struct Reader {
 }
 
 impl Reader {
-    pub fn open_file(host: Host, file_size: u64, window_bytes: usize) -> Result<Self> {
+    pub fn open_file(
+        host: Host,
+        file_id: usize,
+        file_size: u64,
+        window_bytes: usize,
+    ) -> Result<Self> {
         let input = ColumnInput::new(host, file_size, 64 << 10);
         let metadata = ParquetMetaDataReader::new().parse_and_finish(&input)?;
         let schema = metadata.file_metadata().schema_descr();
@@ -162,6 +169,7 @@ impl Reader {
             host,
             columns,
             output: Vec::new(),
+            file_id,
             file_size,
             metadata,
             window_bytes,
@@ -177,33 +185,6 @@ impl Reader {
         self.metadata.row_groups().get(index).map(|group| group.num_rows())
     }
 
-    /// The sum over the columns of a group, from the header of each column's first data page.
-    pub fn estimate_page_bytes(&self, group_index: usize) -> Result<u64> {
-        let group = self.metadata.row_group(group_index);
-        let mut byte_count = 0.0;
-        for chunk in group.columns() {
-            let mut pages = self.open_pages(chunk, usize::try_from(group.num_rows())?)?;
-            while pages.peek_next_page()?.is_some_and(|page| page.is_dict) {
-                pages.skip_next_page()?;
-            }
-            let value_count = pages.peek_next_page()?.and_then(|page| page.num_levels).unwrap_or(0);
-            byte_count +=
-                chunk.uncompressed_size() as f64 * value_count as f64 / chunk.num_values() as f64;
-        }
-        Ok(byte_count as u64)
-    }
-
-    fn open_pages(
-        &self,
-        chunk: &ColumnChunkMetaData,
-        row_count: usize,
-    ) -> Result<Box<dyn PageReader>> {
-        let (offset, size) = chunk.byte_range();
-        let end_offset = offset.saturating_add(size).min(self.file_size);
-        let input = Arc::new(ColumnInput::new(self.host, end_offset, self.window_bytes));
-        Ok(Box::new(SerializedPageReader::new(input, chunk, row_count, None)?))
-    }
-
     pub fn select_rows(&mut self, rows: Range<u64>) {
         self.selected_rows = rows;
         self.unread_batch_row_count = 0;
@@ -217,7 +198,13 @@ impl Reader {
         for column in self.columns.iter().filter(|column| column.is_selected) {
             let (leaf_index, meaning) = column.layout.clone().map_err(ParquetError::General)?;
             let chunk = group.column(leaf_index);
-            let pages = self.open_pages(chunk, row_count)?;
+            let (offset, size) = chunk.byte_range();
+            let end_offset = offset.saturating_add(size).min(self.file_size);
+            let input = Arc::new(ColumnInput::new(self.host, end_offset, self.window_bytes));
+            let pages = SerializedPageReader::new(input, chunk, row_count, None)?;
+            let next_key =
+                PageKey { file_id: self.file_id, group_index: index, leaf_index, page_index: 0 };
+            let pages = Box::new(SharedPageReader { pages, next_key });
             let reader = get_column_reader(chunk.column_descr_ptr(), pages);
             self.cursors.push(create_cursor(reader, meaning));
         }
@@ -232,7 +219,14 @@ impl Reader {
         }
         let skipped_count = usize::try_from(row - self.unread_group_rows.start)?;
         if skipped_count > 0 {
-            self.cursors.iter_mut().try_for_each(|cursor| cursor.skip_rows(skipped_count))?;
+            // Readers that begin at random columns decompress their shared pages in parallel.
+            let hash = RandomState::new().hash_one(row) as usize;
+            let first_index = hash % self.cursors.len().max(1);
+            let (earlier, later) = self.cursors.split_at_mut(first_index);
+            later
+                .iter_mut()
+                .chain(earlier)
+                .try_for_each(|cursor| cursor.skip_rows(skipped_count))?;
         }
         Ok(())
     }
