@@ -232,6 +232,7 @@ void ConnectionPool::decode_replies(Connection& connection) {
                   reply.error_message);
     }
     if (reply.is_last || !connection.is_ready) {
+      if (!connection.is_ready && is_measuring_) endpoint.reset_time = connection.progress_time;
       fail_connection(connection, kNotExecuted);
       // The server is stopping or not ready, so its other connections need a new handshake.
       while (!endpoint.idle_connections.empty()) fail_connection(*endpoint.idle_connections.back());

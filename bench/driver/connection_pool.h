@@ -90,7 +90,7 @@ class ConnectionPool {
     std::size_t ready_count = 0;
     std::size_t opening_count = 0;
     MonotonicTime failure_time;  // Of any connection.
-    MonotonicTime reset_time;
+    MonotonicTime reset_time;    // Of the last timeout or refused handshake.
   };
 
   bool may_open_connection(const EndpointState& endpoint, MonotonicTime now) const;

@@ -150,9 +150,10 @@ class Benchmark:
             arguments += self.kafka_brokers.get_driver_arguments()
         if options.protocol != "http":
             arguments += ["--query-url", *self.cluster.get_urls(options.protocol)]
-            # A Bolt connection runs one query at a time.
-            if "--connections" not in options.driver_args:
-                arguments += ["--connections", BOLT_CONNECTION_COUNT]
+            # A Bolt connection runs one query at a time, and the official drivers pipeline none.
+            for name, value in ("--connections", BOLT_CONNECTION_COUNT), ("--pipeline-depth", 1):
+                if not any(word.startswith(name) for word in options.driver_args):
+                    arguments += [name, value]
         return arguments
 
     def measure_run(self, arguments, seconds, fault=None, on_measuring=None, on_start=None):

@@ -82,7 +82,11 @@ def format_gateways(run: dict) -> str:
         for address, figures in run["gateways"].items()
     ]
     header = [format_run_name(run), "queries/s", "answered 1 s", "stream stall ms", "errors"]
-    return format_table(header, rows)
+    lines = [format_table(header, rows)]
+    for name in ("answered", "staleness"):
+        values = [format_number(entry[f"{name}_p99_ms"]) for entry in run["series"]]
+        lines.append(f"{name} p99 by second: {' '.join(values)}")
+    return "\n".join(lines)
 
 
 def format_pairs(values):

@@ -116,3 +116,15 @@ A simulated run had no stall: at most eight trips. Busy, with 13,000 queries/s, 
 
 Bolt's cores are within 1.3 times those of HTTP, and its latency is not. The last two rows weaken the order of a session: a leader whose clock stood still would answer after its deposition.
 Not built: letting a rollback wait until every gateway has probed, so that other transactions need no probe. It would not cover a broken connection.
+
+**Most of the tail was the driver's.** It wrote up to eight queries that were due together on one connection. HTTP runs those concurrently, and Bolt one after another, each with its own probe and witness round.
+Official drivers pipeline no transactions, so the benchmark no longer does. Busy, three servers on four CPUs, 10,000 queries/s, in alternating runs:
+
+| | p50, ms | p99, ms |
+| --- | --- | --- |
+| HTTP | 3.3, 4.4, 3.8, 7.6 | 12, 20, 11, 24 |
+| Bolt, pipelined | 16, 19, 13, 15 | 80, 101, 67, 83 |
+| Bolt, one query per write | 5.6, 7.5, 6.0, 5.2 | 20, 22, 21, 18 |
+
+Letting pipelined transactions share a probe (`ae41c56c`) showed no gain: a p99 of 73 and 48 ms against 66 and 24. Asking a majority of the sequencers directly would save one of the two round trips,
+but would repeat the quorum rule in the gateways, and send each gateway's probes to every member. It was not built.
