@@ -106,6 +106,8 @@ class PaymentsClient(RecordedClient):
             self.append_events(
                 [source.generate_main_event(state, has_version_4) for _ in range(size)]
             )
+            if self.generator.random() < 0.02:
+                self.append_events(source.generate_delete_burst())
             self.send_until_acknowledged(first)
             time.sleep(max(0, start + size / self.config["events_per_second"] - time.monotonic()))
 

@@ -43,6 +43,13 @@ WINDOW_QUERIES = {
         "count(*), ifnull(sum(note), 0), ifnull(sum(retries), 0)",
         "AND note < 40",
     ),
+    "fees": (
+        "RETURN count(*), sum(CASE WHEN p.status = 'pending' THEN p.fee ELSE 0 END), "
+        "max(CASE WHEN p.amount > 9000 THEN p.fee * 1.5 END), min(p.fee * 2.5)",
+        "count(*), total(CASE WHEN status = 'pending' THEN fee END), "
+        "max(CASE WHEN amount > 9000 THEN fee * 1.5 END), min(fee * 2.5)",
+        "",
+    ),
     "cards": ("RETURN count(DISTINCT c)", "count(DISTINCT card)", ""),
     "declined_cards": (
         "AND p.declined AND p.id <> $payment RETURN count(DISTINCT c)",
@@ -121,12 +128,24 @@ QUERIES |= {
         "MATCH (c:Card) WHERE c.risk = 7 RETURN count(c), min(c.id)",
         "SELECT count(*), min(id) FROM cards WHERE risk = 7",
     ),
+    "by_risk_list": (
+        "MATCH (c:Card) WHERE c.risk >= 1 AND c.risk IN [0, 2, 9] RETURN count(c), min(c.id)",
+        "SELECT count(*), min(id) FROM cards WHERE risk IN (2, 9)",
+    ),
     "subqueries": (
         f"CALL {{ {HUB} WHERE p.at > datetime() - duration('PT1H') RETURN sum(p.amount) AS x }} "
         f"CALL {{ {CARD} RETURN count(*) AS y }} RETURN x, y",
         f"SELECT (SELECT ifnull(sum(amount), 0) {FROM_HUB} AND at > :now - 3600000), "
         f"(SELECT count(*) {FROM_CARD})",
     ),
+}
+QUERIES |= {
+    f"ties {condition} {order}": (
+        f"{HUB} WHERE {condition} RETURN p.id, c.id, p.fee ORDER BY {order}, c.id LIMIT 40",
+        f"SELECT id, card, fee {FROM_HUB} AND {condition} ORDER BY {order}, card LIMIT 40",
+    )
+    for condition in ("p.fee >= 3", "p.fee > 3 AND p.fee < 20", "p.fee <= 25 AND p.amount > 5000")
+    for order in ("p.fee, p.id", "p.fee DESC, p.id", "p.fee DESC, p.id DESC")
 }
 TEMPLATES = list(QUERIES)
 

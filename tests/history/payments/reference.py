@@ -8,9 +8,10 @@ from history.payments.queries import QUERIES
 from history.payments.workload import INITIAL_SCHEMA_STATE, SHORT_TTL_MS
 
 TABLES = """
-CREATE TABLE paid (card, merchant, id, at, amount, status, declined, score, retries, note,
+CREATE TABLE paid (card, merchant, id, at, amount, fee, status, declined, score, retries, note,
                    PRIMARY KEY (card, merchant, id)) WITHOUT ROWID;
-CREATE INDEX by_merchant ON paid (merchant, at, amount, status, declined, score, retries, note);
+CREATE INDEX by_merchant ON paid
+    (merchant, at, amount, fee, status, declined, score, retries, note);
 CREATE TABLE cards (id PRIMARY KEY, risk) WITHOUT ROWID;
 CREATE TABLE merchants (id PRIMARY KEY, volume) WITHOUT ROWID;
 """

@@ -37,7 +37,9 @@ KAFKA_EDGE = {
     "from": {"label": "Card", "id": "value.card"},
     "to": {"label": "Merchant", "id": "value.merchant"},
 }
-KAFKA_PROPS = {name: f"value.{name}" for name in ("at", "amount", "status", "declined", "score")}
+PAYMENT_PROPS = {"at": "timestamp", "amount": "int", "fee": "int", "status": "string"}
+PAYMENT_PROPS |= {"declined": "bool", "score": "float"}
+KAFKA_PROPS = {name: f"value.{name}" for name in PAYMENT_PROPS}
 KAFKA_MAPPING = [
     {"when": "value.op = 'upsert_edge'", "op": "upsert_edge", **KAFKA_EDGE, "props": KAFKA_PROPS},
     {"when": "value.op = 'delete_edge'", "op": "delete_edge", **KAFKA_EDGE},
@@ -53,8 +55,7 @@ def build_schema(state: dict, edge_id_kind: str, has_merge_rules: bool) -> dict:
     """Each version adds a label, so a delayed request for an earlier version is refused."""
     card = {"id": "string", "props": {"risk": "int"}, "index": state["has_index"] * ["risk"]}
     merchant = {"id": "int", "props": {"volume": "int"}}
-    props = {"at": "timestamp", "amount": "int", "status": "string", "declined": "bool"}
-    props |= {"score": "float", "retries": "int"} | ({"note": "int"} if state["has_note"] else {})
+    props = PAYMENT_PROPS | {"retries": "int"} | ({"note": "int"} if state["has_note"] else {})
     paid = {
         "endpoints": [["Card", "Merchant"]],
         "id": "string" if edge_id_kind == "string" else "int",
@@ -122,6 +123,7 @@ class EventGenerator:
     def generate_properties(self) -> dict:
         return {
             "amount": int(10_000 * self.generator.random() ** 4) - 20,
+            "fee": self.generator.randrange(20),
             "status": self.generator.choice(STATUSES),
             "declined": self.generator.random() < 0.2,
             "score": self.generator.random(),
@@ -199,6 +201,18 @@ class EventGenerator:
         card = "Card", f"{self.stream}:{generator.randrange(CARD_COUNT)}"
         is_suppressed = has_version_4 and generator.random() < 0.05
         return suppress_node(card) if is_suppressed else delete_node(card)
+
+    def generate_delete_burst(self) -> list[dict]:
+        """Returns runs of node deletes, some of them repeated, and payments of the same cards."""
+        events = []
+        for _ in range(3):
+            merchants = self.choose_merchant(), self.choose_merchant()
+            payments = [self.generate_payment(merchant, get_time_ms()) for merchant in merchants]
+            card_ids = [f"absent:{self.generator.randrange(300)}" for _ in range(60)]
+            card_ids[self.generator.randrange(60)] = payments[0]["from"]["id"]
+            events += [*payments, *(delete_node(("Card", card_id)) for card_id in card_ids)]
+            events += self.generator.choice([[], payments])
+        return events
 
     def generate_checkout_events(self) -> list[dict]:
         """The first event is the payment. The `sum` shows a request that was applied twice."""
