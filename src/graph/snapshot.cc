@@ -234,7 +234,7 @@ bool Snapshot::has_stable_edge_order(EdgeTypeId edge_type) const {
   return store_->get_edge_order(edge_type, *state_) <= EdgeOrderHistory::kPurgedOrder;
 }
 
-inline const NodeRecord* Snapshot::find_edge_record(const EdgeScan& scan) const {
+const NodeRecord* Snapshot::find_edge_record(const EdgeScan& scan) const {
   NodeRole role = get_edge_role(*store_, scan.node);
   const Catalog& catalog = *state_->catalog;
   if (catalog.split_nodes.empty() || !catalog.is_split(scan.node))
