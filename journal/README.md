@@ -28,6 +28,7 @@ Some commit ids [no longer resolve](design/unreleased-work.md#commit-ids-that-no
 | [Partial aggregates](design/partial-aggregates.md) | Stored aggregates of long lists, for any filter and expression |
 | [Aggregating a block column by column](design/vectorized-folds.md) | Fast scans and tile builds, no branch totals, one log of changes |
 | [Joined tiles](design/joined-tiles.md) | Where a checkout's CPU time goes; cheaper changes of stored aggregates |
+| [The CPU budget of a checkout](design/checkout-budget.md) | By feature, merchant size and part; four small gains, and eight experiments without one |
 | [A hot partition](design/hot-partition.md) | Why the readers of a hub throttled its writer; versions of tiles, and who waits for whom |
 | [Replica warming](design/replica-warming.md) | Stored aggregates that are ready after a failover |
 | [Returning servers](design/returning-servers.md) | Readiness while cut off or catching up; cold replicas; the epoch during a stall |

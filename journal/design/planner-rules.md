@@ -98,7 +98,7 @@ Each optimization is a rule in `src/query/optimizer/planner_rules.h`. Tests disa
 | `reachability`, `bidirectional_reachability` | Breadth-first search instead of path enumeration, from one end or both |
 | `string_set_pushdown` | `<>` and `IN` on strings in the adjacency scan |
 | `row_deduplication` | `for distinct rows` |
-| `edge_counting`, `edge_totals`, `conditional_aggregates`, `neighbor_counting` | `counting`; its use of stored totals; its passes for `CASE`; `by distinct neighbor` |
+| `edge_counting`, `edge_totals`, `conditional_aggregates`, `neighbor_counting` | `counting`; its use of stored totals; its passes for `CASE`, [unless one fold is cheaper](checkout-budget.md#changes); `by distinct neighbor` |
 | `count_bound` | `COUNT {}` stops once it exceeds the constant that it is compared with |
 | `distinct_limit`, `optional_limit`, `ordinal_limit`, `chunked_skip` | `LIMIT` stops early after `DISTINCT`, `OPTIONAL MATCH`, `UNWIND` or an earlier `ORDER BY`, and `SKIP` |
 | `sort_bound` | `bounded by the limit` |
