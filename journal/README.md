@@ -24,7 +24,7 @@ Some commit ids [no longer resolve](design/unreleased-work.md#commit-ids-that-no
 | [Column batches](design/column-batches.md) | Running the operators on many rows at once, and where the rest of a query's instructions go |
 | [One plan per checkout](design/one-plan-per-checkout.md) | Parallel `CALL`s, direct reads, a request's slots, and the sharing that would gain little |
 | [Query slices](design/query-slices.md) | Growing, sorting and freeing in short steps |
-| [Query breadth](design/query-breadth.md) | Counts, top-k and rewrites for other shapes of query |
+| [Query breadth](design/query-breadth.md) | Counts, top-k, ties and rewrites for other shapes of query |
 | [Partial aggregates](design/partial-aggregates.md) | Stored aggregates of long lists, for any filter and expression |
 | [Aggregating a block column by column](design/vectorized-folds.md) | Fast scans and tile builds, no branch totals, one log of changes |
 | [Joined tiles](design/joined-tiles.md) | Where a checkout's CPU time goes; cheaper changes of stored aggregates |
@@ -52,7 +52,7 @@ Some commit ids [no longer resolve](design/unreleased-work.md#commit-ids-that-no
 | [Bolt](design/bolt.md) | Mapping sessions and transactions to epochs |
 | [Write path](design/write-path.md) | Apply, versions of a bulk load, the slice cache and restart time |
 | [The cost of a record](design/apply-cost.md) | Instructions of apply, AES checksums, node deletes, and where the bytes are |
-| [Resident memory](design/resident-memory.md) | Every byte of a loaded replica; insert epochs; compaction between sweeps |
+| [Resident memory](design/resident-memory.md) | Every byte of a loaded replica; insert epochs; compaction between sweeps; the production profile at its peak |
 | [Bulk load speed](design/bulk-load-speed.md) | Why pinning slowed loads, and when a loop leaves its CPU |
 | [Import](design/import.md) | Validating and resuming CSV loads |
 | [Warehouse files](design/warehouse-files.md) | Parquet, export and S3: libraries, types and locks |

@@ -89,6 +89,25 @@ in each replica, mostly cache misses and page faults, and the rest is 2.9 KB on 
 Not built: sending an epoch's deletes once per server, and applying them at its start. A delete needs its position only in partitions that have an earlier record of
 the node in that epoch. But an empty slice now means that an epoch is durable for its partition, and `backup recover` relies on that too.
 
+### Runs of deletes
+
+The same cluster and events later took 49 to 64 µs per delete (b49d1c7b). In one profile, the apply threads had 56%: 15 points in the
+pipeline that decodes and prefetches edges, 15 in the tombstones' filter and table, and 12 in page faults, for about 58 bytes per tombstone and replica.
+
+- Consecutive deletes now have a loop of their own, and count 5 units instead of 50 where the node is not owned.
+- The table is chained instead of probed. An insert exchanges one word and reads no other entry, and a tombstone takes about 42 bytes, by calculation.
+
+The two were not measured apart. In `apply-bench`, a delete fell from between 95 and 116 ns per replica to between 64 and 76, with the same digest.
+
+| Six alternating runs, 8 shared cores | Node delete, µs | Over a new edge |
+| --- | --- | --- |
+| b49d1c7b | 49 to 64 | 3.5 to 4.4 |
+| After | 40 to 49 | 2.8 to 3.6; median 3.0 |
+
+**The target of under 3 is not reliably met.** The apply threads still have half: 12 points of page faults, 11 of the loop, which has the prefetches, 9 of growing the
+table and the filter, and 8 of inserts. The main loops have 35%, and the WAL 9%, mostly for the 2.9 KB. Both halves need a delete to reach a server once. The replicated slice
+could carry the keys, and a partition's slice only the length of each run. That changes the WAL, parallel replay and `backup recover`, and was not built.
+
 ## Scrubbing
 
 The index check again covers 20,000 elements per replica and round, and the graph hash's sample again has 50,000 instead of 8,000, as in 0.2.1.

@@ -80,3 +80,44 @@ of every few edges. An index on the payments' time raised `merchant_card_testing
 queries/s at scale 0.02, and left ingestion unchanged.
 
 ## Ties and value lists
+
+Five of the 37 queries [lost to PostgreSQL](runs-0.3.0.md). Times are of the storage side in `query-bench`, on 3 million edges in 8 partitions of one server.
+The machine was busy, and equal runs differed by up to a third. The counts are exact.
+
+| Change | Query | Before | After |
+| --- | --- | --- | --- |
+| The edge id bounds the ties; a sample chooses the direction; a scan takes a new bound after a few blocks | `hub_latest_transfers` | 210 rows, 73 to 99 µs | 102 rows, 20 µs |
+| The best value of the filter has a pass of its own | The same | 102 rows, 20 µs | 10 rows, 8.9 µs |
+| A wide index range uses the label scan's prefilter, which now tests `IN` and decodes a node once | `customers_by_country` | 29 ms | 12 ms |
+| OpenSSL hashes the bearer token, instead of libsodium | Every request | 350 ns | 112 ns |
+
+The parts of the first and the third row were not timed apart. Without either of its two rules, the third visits as many nodes as before.
+
+**Ties.** `ORDER BY t.day DESC, t.id LIMIT 10` has 100 edges on its best day, spread over 281 blocks. The bound on the day skips no block, since each spans nearly all
+days. [An earlier entry](pipeline-split.md#what-still-loses) concluded that this needs a second copy of the list. But once the sink's worst row has the best value
+that the filter or the list's ranges allow, only a lower id can replace it, and the list is in id order. A scan in that order then ends after a tenth of the list.
+
+That order is the worst one for values that increase with the id. So 16 values of the first block and 16 of a late one decide. The branches' ranges would be cheaper, but
+two outliers would make an increasing column look random. Replicas have different blocks, so the cursor carries the choice.
+
+The remaining 102 rows were those that enter a heap of 10 before the best day fills it. The first pass reads only that day, and the second the others, which
+its bound usually excludes. If the day has too few edges, the list is read twice; so two passes need an estimated 24 edges per value.
+
+Without enough ties, without the id as the second key, or on a list in time order, a top-k by an unordered property still tests every edge, at about 2 ns each.
+
+**On a cluster**, in µs of server CPU per query with 512 queries in flight (fewer for the scan), from up to three runs on 8 shared cores:
+
+| Query | PostgreSQL | b49d1c7b | After |
+| --- | --- | --- | --- |
+| `hub_latest_transfers` | 44 to 51 | 137 to 147 | 30 (one run) |
+| `customers_by_country` | 28,000 to 32,000 | 36,000 to 37,000 | 15,000 to 21,000 |
+| `top_counterparties` | 18 to 27 | 13.5 to 14.4 | 11.5 to 13.6 |
+| `round_trips` | 27 to 35 | 13.8 to 16.0 | 15.0 (one run) |
+| `account_summary` | 32 to 40 | 14.6 to 16.4 | 14.8 (one run) |
+
+The last three need 4 to 6 µs for their plans. The rest is HTTP, TLS and the kernel, with a flat profile, so no planner rule can change their ratios.
+Their servers used about 4 of the 8 cores. Whether the driver's four threads or the latency limit cost them their lead in the earlier run was not found: it needs an idle machine.
+
+Prefetching a label scan's next hash segment, and inlining a node's checksum, changed nothing beyond the noise (f7e03a9b). The scan waits for the nodes' cache lines.
+
+`scan_bounds_test.cc` compares each rule with the plan that has no bounds and prefilters, also at an old epoch and across pages. It found each of five planted defects.

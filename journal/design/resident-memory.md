@@ -85,3 +85,44 @@ step, the arena has 17 MB instead of 55.
 
 One import ended at 44.8 bytes per edge. Its CSV files were 14 minutes old, so nearly half of the `SENT` edges had passed
 their TTL, and the sweep had removed them. With fresh files the figure is 46.7.
+
+## The production profile at its peak
+
+Two servers with 30 replicas each have the same shape as the benchmark's six: `--profile production --scale 0.25 --seconds 15 --replicas 1 --storage-nodes 2`.
+On a busy machine they had 106 to 107 bytes per edge after the load, and 139 to 140 after 20 s of events. The arenas' figures are from the metrics, and the heap's from
+jemalloc's profile of the server with the largest merchant. The last column is calculated, for 60 s of versions.
+
+| Part | Scale 0.25 | Scale 1 |
+| --- | --- | --- |
+| Used in the arenas | 86.6 | 83, without the added accounts |
+| Free in the arenas: about 4 MB per replica | 8.0 | 2 or more |
+| Undo logs | 9.7 | 7 to 9 |
+| Replicated values; property indexes | 7.8; 4.7 | 2.0; 1.2 |
+| `RowChangeLog`: 120 bytes per change of a row of about 55 | 3.3 | 0.8 or more |
+| Repeat indexes | 2.0 | 1.7 |
+| Logs of removed index keys | 1.0 | 0.7 |
+| Queries, TLS, epoch states, `ListIndex` objects and other heap | 7 | 2 |
+| The remainder: the program, stacks, the allocator's free pages, and growth after these samples | 9 | 2 or more |
+
+A walk of the 87.4 used bytes of a server that had loaded its checkpoints:
+
+| Part | Bytes per edge |
+| --- | --- |
+| Rows; of those, the two copies of a UUID | 59.2; 28.7 |
+| Block headers; rounding to size classes | 6.1; 2.7 |
+| Id indexes; neighbour indexes | 6.2; 1.8 |
+| Branches' ranges; their children | 2.5; 0.8 |
+| Node records; hash segments | 6.6; 1.4 |
+
+I expected one large item in the heap. There is none, and **the target of 96 stays missed**: the column for scale 1 adds up to at least 102, and was not measured.
+
+The repeat index's leaves doubled at their first insert. They now grow by 16 values, which saved 0.9 bytes per edge in `apply-bench` (135.8 to 134.9, one run each).
+Their share of its samples stayed at 1.3%. The two servers then had 136 in one run, with other changes of the same day.
+
+| Not built | Estimated gain at scale 1 | Why not |
+| --- | --- | --- |
+| A UUID's second half under one endpoint only | 7 | The only item that comes near the target. It changes checkpoints, and reading an id from the other end needs a round. |
+| No ranges for text columns | 1.5 | They prune a filter on a rare value. |
+| Three tag bytes fewer per undo record | 0.5 | More branches in apply and in old reads. |
+| Removed keys for 5 s instead of the retention | 0.6 | An older read of a hub's edge by id would scan the list. |
+| Slabs that the replicas of a server share | 1.5 | A replica's arena is freed and absorbed as a whole. |
