@@ -4,6 +4,7 @@
 #include <netinet/tcp.h>
 #include <openssl/err.h>
 #include <openssl/ssl.h>
+#include <poll.h>
 #include <unistd.h>
 
 #include <cerrno>
@@ -76,6 +77,16 @@ ClientSocket::ClientSocket(const Endpoint& endpoint)
 ClientSocket::~ClientSocket() {
   SSL_free(tls_session_);
   close(descriptor_);
+}
+
+void ClientSocket::run_tls_handshake(int timeout_ms) {
+  while (true) {
+    const int error = SSL_get_error(tls_session_, SSL_do_handshake(tls_session_));
+    if (error != SSL_ERROR_WANT_READ && error != SSL_ERROR_WANT_WRITE) return;
+    pollfd request{descriptor_,
+                   static_cast<short>(error == SSL_ERROR_WANT_READ ? POLLIN : POLLOUT)};
+    if (poll(&request, 1, timeout_ms) <= 0) return;
+  }
 }
 
 std::optional<std::size_t> ClientSocket::read_bytes(std::span<char> buffer) {

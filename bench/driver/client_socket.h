@@ -36,6 +36,9 @@ class ClientSocket {
   int get_descriptor() const { return descriptor_; }
   // Whether a short read means that no more input is available.
   bool is_plain_text() const { return tls_session_ == nullptr; }
+  // Blocks until the TLS handshake ends, or the server is silent for `timeout_ms`. The next read or
+  // write continues it, or reports its failure.
+  void run_tls_handshake(int timeout_ms);
   // Both return the size transferred, 0 if the call would block, or nullopt once disconnected.
   std::optional<std::size_t> read_bytes(std::span<char> buffer);
   std::optional<std::size_t> write_bytes(std::string_view bytes);

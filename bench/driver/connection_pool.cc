@@ -18,8 +18,9 @@ constexpr Duration kConnectTimeout = 10s;
 constexpr Duration kUnreadyEndpointTimeout = 500ms;
 constexpr std::size_t kMinCorkedBytes = 128 << 10;
 constexpr std::size_t kMaxOpeningCount = 4;  // Per endpoint.
-// A TLS handshake takes the thread milliseconds, so a burst of them would delay its requests.
+// A burst of TLS handshakes would take the CPUs of the servers and of the requests.
 constexpr Duration kReopenInterval = 30ms;
+constexpr int kTlsThreadTimeoutMs = 1000;
 
 }  // namespace
 
@@ -167,6 +168,13 @@ void ConnectionPool::open_connection(Connection& connection) {
   if (state.ready_count > 0 && endpoint.tls_context) {
     next_open_time_ = connection.progress_time + kReopenInterval;
   }
+  if (!is_measuring_ || !endpoint.tls_context) return watch_connection(connection);
+  // A key exchange can take milliseconds, which would count as the latency of other connections.
+  connection.tls_handshake = std::async(std::launch::async, &ClientSocket::run_tls_handshake,
+                                        &*connection.socket, kTlsThreadTimeoutMs);
+}
+
+void ConnectionPool::watch_connection(Connection& connection) const {
   epoll_event event = {.events = EPOLLIN | EPOLLOUT | EPOLLRDHUP | EPOLLET,
                        .data = {.ptr = &connection}};
   epoll_ctl(epoll_descriptor_, EPOLL_CTL_ADD, connection.socket->get_descriptor(), &event);
@@ -262,6 +270,10 @@ void ConnectionPool::maintain_connections(MonotonicTime now) {
     if (!connection.socket) {
       if (may_open_connection(endpoints_[connection.endpoint_index], now))
         open_connection(connection);
+    } else if (connection.tls_handshake.valid()) {
+      if (connection.tls_handshake.wait_for(0s) != std::future_status::ready) continue;
+      connection.tls_handshake.get();
+      watch_connection(connection);
     } else if (!connection.is_ready) {
       if (idle_time >= kHandshakeTimeout) fail_connection(connection);
     } else if (!connection.requests.empty()) {

@@ -5,6 +5,7 @@
 
 #include <deque>
 #include <functional>
+#include <future>
 #include <memory>
 #include <optional>
 #include <vector>
@@ -41,6 +42,7 @@ struct PendingRequest {
 struct Connection {
   std::size_t endpoint_index = 0;
   std::optional<ClientSocket> socket;
+  std::future<void> tls_handshake;  // Valid while another thread has the socket.
   std::unique_ptr<Protocol> protocol;
   bool is_ready = false;
   // The sender encodes a request into `output`, calls add_request and flushes.
@@ -95,6 +97,7 @@ class ConnectionPool {
 
   bool may_open_connection(const EndpointState& endpoint, MonotonicTime now) const;
   void open_connection(Connection& connection);
+  void watch_connection(Connection& connection) const;
   void fail_connection(Connection& connection, std::string_view error_code = kConnectionLost);
   void read_replies(Connection& connection, bool is_closed_by_peer);
   void decode_replies(Connection& connection);

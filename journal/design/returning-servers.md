@@ -12,8 +12,10 @@ The driver now reports errors by gateway, and the longest time for which each ga
 | Cause | Whose | Change |
 | --- | --- | --- |
 | A returning server passed `/readyz` as soon as its gateway followed the log, while its replicas used its CPUs to catch up. | Product | It fails `/readyz` until they have caught up. |
+| Its WAL replay shared a first-in, first-out pool with the parsing of live events. | Product | Recovery has the pool of large inputs. |
 | A cut-off gateway passed `/readyz` for 2 s, so the producer returned to it after each timeout. | Product | It fails once no sequencer has answered for 100 ms, and then no gateway for another 100. |
 | The driver reconnected 50 ms after a timeout, before the gateway could know. Its next timeout was then up to 400 ms. | Driver | It waits 500 ms, while half of the gateways are ready. |
+| The driver's 32 reconnections ran their TLS handshakes on the thread that sends all queries: 2.7 ms each with P-384, which these machines' OpenSSL configuration selects. | Driver | Another thread runs them. The p99 of its send delay around a pause fell from 1.9 to 2.9 ms to 0.4 to 2.4 ms, in four runs each. |
 | During a stall, queries read the oldest epoch within 90% of their bound. The producer's own 330 ms of failover came on top. | Both | Once no stalled partition has such an epoch, they read within 60% of it. |
 | A restarted replica has no [stored aggregates](replica-warming.md), and a read that it had deferred was never hedged. | Product | For 30 s after an outage of 1 s or more, such a read is hedged to a warm replica. |
 
@@ -25,6 +27,7 @@ It also needs half of the gateways to be ready and without an impaired replica. 
 | Close the connections of a cut-off gateway | Its clients may want its local replicas with a growing age, and they see its errors anyway. |
 | Fail `/readyz` on the silence of the leader, or of all sequencers | All gateways would fail together, although queries continue. |
 | Keep a replica `recovering` until it is warm | It cannot know which lists will be read, and it may be the only one. |
+| Choose X25519, whose handshake takes an eighth of the time | The key exchange is the host's policy. |
 | Read the newest epoch during a stall | Sessions would wait longer for the partition's catch-up. 60% stays behind the 1 s at which the sequencers stop listing it. |
 
 ## Measurements
@@ -39,4 +42,26 @@ The healthy p99 was 5 to 25 ms, so these runs say nothing about the target of 10
 | `cut-off-storage` | 332; 174 | 0; 0 |
 | `pause-partition` | 2,130 with the former driver; 1,802 | Those that need a paused partition |
 
-All failed queries of the cut-off were its own clients'. Of the staleness after a pause or a cut-off, 100 ms are the producer's timeout.
+All failed queries of the cut-off were its own clients'. Of the staleness after a pause or a cut-off, 100 ms are the producer's timeout. The changes of readiness and of the pool were not measured separately.
+
+With the returning server on a CPU of its own, the other gateways' p99 at its return was within the noise of the other seconds. On shared CPUs it was two to three times as high, with or without the changes.
+
+**Checkouts.** `--profile checkout --scale 0.1` with three servers and 500 checkouts/s, and only the hedge of cold reads switched, one run each. In the first second in which the restarted server had clients,
+their p99 was 164 ms without it and 30 ms with it. The worst second of all clients had 26 and 28 ms, since that gateway had few of them. The kill itself did not show at the survivors.
+
+**Overload.** Three servers on three CPUs. Nothing was lost or repeated, and every failed query of the first two rows was `THROTTLED`.
+
+| Offered | Served |
+| --- | --- |
+| 30,000 queries/s | 29,800 |
+| 60,000 queries/s | 40,500, with an answered p99 of at most 85 ms |
+| 400,000 events/s | 261,000 |
+| 800,000 events/s | 256,000 |
+
+These runs of 6 s are too short to show that memory is bounded.
+
+## Open
+
+- While partitions catch up after `pause-partition`, the answered p99 was 100 ms for two seconds. Those answers include the queries that need these partitions, and the driver cannot tell them apart.
+  During the pause it was 64 ms in the first second, in which replies wait behind those that fail after a third of their timeout, and at most 14 ms afterwards.
+- Handshakes between servers run on their event loops. With P-384 that is 0.9 ms for each attempt to reach a dead peer, and 1.9 ms for each connection.
