@@ -15,6 +15,9 @@ constexpr Duration kReaderSpinTimeout = 80us;
 constexpr Duration kReaderTryTimeout = 20us;
 // Enough for a spinning reader to enter. A sleeping one makes try_lock fail.
 constexpr Duration kReaderEntryTimeout = 5us;
+// The writer skips one admission for each such time that a reader has made it wait.
+constexpr Duration kWaitPerSkippedAdmission = 2500ns;
+constexpr std::int64_t kMaxSkippedAdmissionCount = 256;
 constexpr Duration kMaxDrainTimeout = 1s;
 // Longer than almost every read. A thread of a pool may wait for a millisecond after each sleep.
 constexpr Duration kWriterSpinTimeout = 300us;
@@ -94,6 +97,8 @@ bool SharedLatch::try_lock() {
     blocking_slot_ = &slot;
     blocking_sequence_ = sequence;
     if (spin_until(has_reader_left, drain_timeout_)) continue;
+    skipped_admission_count_ = std::min<std::int64_t>(drain_timeout_ / kWaitPerSkippedAdmission,
+                                                      kMaxSkippedAdmissionCount);
     drain_timeout_ = std::min(2 * drain_timeout_, kMaxDrainTimeout);
     unlock();
     return false;

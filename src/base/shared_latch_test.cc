@@ -99,6 +99,24 @@ TEST(SharedLatchTest, IsFreeOnlyDuringTheWorkBesideReaders) {
   EXPECT_TRUE(try_read());
 }
 
+TEST(SharedLatchTest, WriterSkipsAdmissionsAfterASlowReader) {
+  SharedLatch latch;
+  {
+    const ReadLatchScope scope;
+    latch.hold_shared();
+    ASSERT_FALSE(try_write_on_other_thread(latch));
+  }
+  const std::lock_guard lock(latch);
+  int skipped_count = -1;
+  for (bool has_read = false; !has_read && skipped_count < 100; ++skipped_count) {
+    latch.run_beside_readers([&] {
+      const ReadLatchScope scope;
+      has_read = latch.try_hold_shared();
+    });
+  }
+  EXPECT_EQ(skipped_count, 16);
+}
+
 // Every thread runs until all have reached their count, so starvation or a deadlock is a timeout.
 TEST(SharedLatchTest, ExcludesWritersFromReadersThatNestInOppositeOrders) {
   struct Counters {

@@ -10,6 +10,11 @@ namespace {
 constexpr std::size_t kMaxCorrectionCount = 4096;
 // Fewer changes are reverted about as fast as a version is stored and loaded.
 constexpr std::size_t kMinVersionChangeCount = 32;
+// A step moves a version by fewer changes than this, in about 0.15 ms.
+constexpr std::size_t kMaxVersionChangeCount = 1024;
+// A range that ends where the budget does has no version, so the usual merges get at least this.
+constexpr WorkBudget kMinVersionMergeWork = 2000;
+constexpr int kMaxVersionAttemptCount = 4;
 constexpr WorkBudget kMergeCost = 8;
 
 }  // namespace
@@ -26,53 +31,68 @@ TileReader::Step TileReader::read_tiles(const EdgeKey& begin_key, bool has_spare
 }
 
 bool TileReader::try_read_version(const EdgeKey& begin_key, bool has_spare_memory) {
-  UniformRange& range = uniform_range_.emplace(UniformRange{begin_key, {}});
-  step_ = {nullptr, begin_key};
-  merge_tiles(has_spare_memory);
-  if (step_.end_key == range.begin_key) return true;
-  const UndoPosition source = load_nearest_version();
-  // Each read moves the version of a distant epoch by a part of the distance.
-  UndoPosition target = read_.state.end;
-  std::size_t change_count = 0;
-  while ((change_count = collect_changes(range.begin_key, source, target, kMaxCorrectionCount)) ==
-         kMaxCorrectionCount) {
+  for (int attempt = 0; attempt < kMaxVersionAttemptCount; ++attempt) {
+    UniformRange& range = uniform_range_.emplace(UniformRange{begin_key, {}});
+    step_ = {nullptr, begin_key};
+    const WorkBudget extra_budget = std::max<WorkBudget>(kMinVersionMergeWork - budget_, 0);
+    budget_ += extra_budget;
+    merge_tiles(has_spare_memory);
+    budget_ -= extra_budget;
+    if (step_.end_key == range.begin_key) return true;
+
+    const UndoPosition source = load_nearest_version();
+    const auto [target, change_count] = collect_nearest_changes(source);
+    std::optional<EdgeKey> failed_key = apply_corrections();
+    if (!failed_key) {
+      const bool has_arrived = target == read_.state.end;
+      const bool is_stored =
+          has_spare_memory &&
+          (has_arrived ? change_count >= kMinVersionChangeCount : target != source) &&
+          tile_set_.versions.try_add_version({range.begin_key, step_.end_key, target},
+                                             {copy_aggregate(step_.aggregate.get()), range.ranges,
+                                              find_overlap(range.ranges) == Overlap::kInside});
+      if (!has_arrived) {
+        step_ = {nullptr, range.begin_key, range.begin_key};
+        return is_stored;
+      }
+      corrections_.clear();
+      collect_exclusions(range.begin_key);
+      failed_key = apply_corrections();
+      if (!failed_key) return true;
+    }
+    limit_ = *failed_key;  // The tile with that key is scanned.
+  }
+  return false;
+}
+
+std::pair<UndoPosition, std::size_t> TileReader::collect_nearest_changes(UndoPosition source) {
+  for (UndoPosition target = read_.state.end;; target = std::midpoint(source, target)) {
     corrections_.clear();
-    target = std::midpoint(source, target);
+    const std::size_t change_count =
+        collect_changes(uniform_range_->begin_key, source, target, kMaxVersionChangeCount);
+    if (change_count < kMaxVersionChangeCount) return {target, change_count};
   }
-  if (apply_corrections()) return false;
-  if (has_spare_memory && change_count >= kMinVersionChangeCount &&
-      find_overlap(range.ranges) != Overlap::kPartial) {
-    tile_set_.versions.add_version({range.begin_key, step_.end_key, target},
-                                   {copy_aggregate(step_.aggregate.get()), range.ranges});
-  }
-  if (target != read_.state.end) return false;
-  corrections_.clear();
-  collect_exclusions(range.begin_key);
-  return !apply_corrections();
 }
 
 UndoPosition TileReader::load_nearest_version() {
-  const UndoPosition target = read_.state.end;
-  const auto get_distance = [&](UndoPosition position) {
-    return std::max(position, target) - std::min(position, target);
-  };
-  UndoPosition position = tile_set_.epoch_end;
-  for (const TileVersions::Entry* entry :
-       tile_set_.versions.find_neighbors({uniform_range_->begin_key, step_.end_key, target})) {
-    if (entry == nullptr) continue;
-    const auto& [id, version] = *entry;
+  // A read must be able to use what its previous step has stored, or it would never arrive.
+  const auto is_usable = [&](const TileVersions::Entry& entry) {
+    const auto& [id, version] = entry;
     const Overlap overlap = find_overlap(version.ranges);
-    if (get_distance(id.position) >= get_distance(position) ||
-        !(overlap == Overlap::kOutside || (overlap == Overlap::kInside && version.aggregate)) ||
-        !partials_.has_changes_from(read_.store, read_.scan.list.edge_type, id.position)) {
-      continue;
-    }
-    position = id.position;
-    uniform_range_->ranges = version.ranges;
-    step_.aggregate =
-        overlap == Overlap::kInside ? copy_aggregate(version.aggregate.get()) : nullptr;
-  }
-  return position;
+    return (overlap == Overlap::kOutside ||
+            (overlap == Overlap::kInside && version.has_all_edges)) &&
+           partials_.has_changes_from(read_.store, read_.scan.list.edge_type, id.position);
+  };
+  const TileVersions::Entry* entry = tile_set_.versions.find_nearest_version(
+      {uniform_range_->begin_key, step_.end_key, read_.state.end},
+      tile_set_.epoch_end - read_.state.end, is_usable);
+  if (entry == nullptr) return tile_set_.epoch_end;
+  const auto& [id, version] = *entry;
+  uniform_range_->ranges = version.ranges;
+  step_.aggregate = find_overlap(version.ranges) == Overlap::kInside
+                        ? copy_aggregate(version.aggregate.get())
+                        : nullptr;
+  return id.position;
 }
 
 std::unique_ptr<EdgeAggregate> TileReader::copy_aggregate(const EdgeAggregate* aggregate) {
@@ -85,6 +105,7 @@ std::unique_ptr<EdgeAggregate> TileReader::copy_aggregate(const EdgeAggregate* a
 
 void TileReader::read_corrected_tiles(const EdgeKey& begin_key, bool may_build_tiles) {
   uniform_range_.reset();
+  limit_ = kMaxEdgeKey;
   corrections_.clear();
   for (int attempt = 0;; ++attempt) {
     step_ = {nullptr, begin_key};
@@ -172,17 +193,20 @@ auto TileReader::find_overlap(const WindowRanges& ranges) const -> Overlap {
   return is_inside ? Overlap::kInside : Overlap::kPartial;
 }
 
+bool TileReader::try_extend_range(WindowRanges ranges) {
+  if (!uniform_range_) return true;
+  for (std::size_t index = 0; index < read_.windows.size(); ++index)
+    ranges[index].include_range(uniform_range_->ranges[index]);
+  if (find_overlap(ranges) == Overlap::kPartial) return false;
+  uniform_range_->ranges = ranges;
+  return true;
+}
+
 bool TileReader::try_merge_node(const TileNode& node) {
   charge_work(budget_, 1);
   const Overlap overlap = find_overlap(node.ranges);
   if (overlap == Overlap::kPartial) return false;
-  if (uniform_range_) {
-    WindowRanges ranges = uniform_range_->ranges;
-    for (std::size_t index = 0; index < read_.windows.size(); ++index)
-      ranges[index].include_range(node.ranges[index]);
-    if (find_overlap(ranges) == Overlap::kPartial) return false;
-    uniform_range_->ranges = ranges;
-  }
+  if (!try_extend_range(node.ranges)) return false;
   if (overlap == Overlap::kOutside) return true;
   charge_work(budget_, kMergeCost + compute_byte_cost(node.byte_count) / 2);
   if (!step_.aggregate) step_.aggregate = folder_.create_aggregate();
@@ -229,12 +253,14 @@ std::optional<EdgeKey> TileReader::apply_corrections() {
       if (correction.is_subtracted != is_subtracted || correction.get_key() >= step_.end_key)
         continue;
       correction.change->decode_row(row);
-      for (std::size_t index = 0; uniform_range_ && index < read_.windows.size(); ++index)
-        uniform_range_->ranges[index].include_cell(get_row_cell(row, read_.windows[index].column));
-      if (!std::ranges::all_of(read_.windows, is_in_window)) continue;
+      WindowRanges row_ranges;
+      for (std::size_t index = 0; index < read_.windows.size(); ++index)
+        row_ranges[index].include_cell(get_row_cell(row, read_.windows[index].column));
+      const bool is_uniform = try_extend_range(row_ranges);
+      if (is_uniform && !std::ranges::all_of(read_.windows, is_in_window)) continue;
       const EdgeFolder::Verdict verdict = updater_.evaluate_row(row, correction_budget_);
       if (verdict == EdgeFolder::Verdict::kRejected) continue;
-      if (verdict == EdgeFolder::Verdict::kUnsupported) return correction.get_key();
+      if (verdict == EdgeFolder::Verdict::kUnsupported || !is_uniform) return correction.get_key();
       if (!step_.aggregate) step_.aggregate = folder_.create_aggregate();
       if (!is_subtracted) {
         folder_.add_edge(*step_.aggregate);

@@ -28,7 +28,7 @@ class TileReader {
         folder_(*read.scan.folder),
         budget_(budget) {}
 
-  // Step::scan_end is above `begin_key`.
+  // Step::scan_end is above `begin_key`, unless the call has only moved a version toward the epoch.
   Step read_tiles(const EdgeKey& begin_key, bool has_spare_memory);
 
  private:
@@ -53,6 +53,11 @@ class TileReader {
   // Replaces the merged tiles by a version that is nearer to the scan's epoch, if there is one.
   // Returns the position of the result.
   UndoPosition load_nearest_version();
+  // Collects the corrections from `source` toward the scan's epoch, as far as one step may go.
+  // Returns the position that they lead to, and the number of changes up to it.
+  std::pair<UndoPosition, std::size_t> collect_nearest_changes(UndoPosition source);
+  // Includes `ranges` in `uniform_range_`, unless that would then overlap the windows partially.
+  bool try_extend_range(WindowRanges ranges);
   std::unique_ptr<EdgeAggregate> copy_aggregate(const EdgeAggregate* aggregate);
 
   // Advances step_.end_key, and sets step_.scan_end.

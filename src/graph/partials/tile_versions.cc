@@ -5,6 +5,8 @@ namespace {
 
 // Hundreds of versions with small aggregates: one for each epoch that is still being read.
 constexpr std::size_t kMaxBytes = 256 << 10;
+// Concurrent reads must not remove each other's versions before their next steps.
+constexpr std::size_t kMaxVersionBytes = kMaxBytes / 16;
 
 std::size_t measure_version(const TileVersion& version) {
   return 2 * sizeof(TileVersions::Entry) +
@@ -13,17 +15,29 @@ std::size_t measure_version(const TileVersion& version) {
 
 }  // namespace
 
-auto TileVersions::find_neighbors(const TileVersionId& id) const -> std::array<const Entry*, 2> {
-  const auto select_entry = [&](const Entry& entry) {
-    return entry.first.begin_key == id.begin_key && entry.first.end_key == id.end_key ? &entry
-                                                                                      : nullptr;
+auto TileVersions::find_nearest_version(const TileVersionId& id, UndoPosition max_distance,
+                                        absl::FunctionRef<bool(const Entry&)> is_usable) const
+    -> const Entry* {
+  const Entry* nearest = nullptr;
+  const auto search_entries = [&](auto entry, auto end) {
+    for (; entry != end; ++entry) {
+      const auto& [begin_key, end_key, position] = entry->first;
+      const UndoPosition distance =
+          std::max(position, id.position) - std::min(position, id.position);
+      if (begin_key != id.begin_key || end_key != id.end_key || distance >= max_distance) return;
+      if (!is_usable(*entry)) continue;
+      nearest = &*entry;
+      max_distance = distance;
+    }
   };
   const auto next = versions_.lower_bound(id);
-  return {next != versions_.begin() ? select_entry(*std::prev(next)) : nullptr,
-          next != versions_.end() ? select_entry(*next) : nullptr};
+  search_entries(next, versions_.end());
+  search_entries(std::make_reverse_iterator(next), versions_.rend());
+  return nearest;
 }
 
-void TileVersions::add_version(const TileVersionId& id, TileVersion version) {
+bool TileVersions::try_add_version(const TileVersionId& id, TileVersion version) {
+  if (measure_version(version) > kMaxVersionBytes) return false;
   const auto [entry, is_new] = versions_.try_emplace(id);
   if (is_new) {
     ids_.push_back(id);
@@ -33,6 +47,7 @@ void TileVersions::add_version(const TileVersionId& id, TileVersion version) {
   entry->second = std::move(version);
   byte_count_ += measure_version(entry->second);
   while (byte_count_ > kMaxBytes) remove_first_version();
+  return true;
 }
 
 void TileVersions::trim_versions(UndoPosition position) {

@@ -4,6 +4,7 @@
 #pragma once
 
 #include <absl/container/btree_map.h>
+#include <absl/functional/function_ref.h>
 
 #include <list>
 
@@ -20,20 +21,21 @@ struct TileVersionId {
 };
 
 struct TileVersion {
-  // Of all edges of the key range. Null if there are none, or if no read has needed it.
-  std::unique_ptr<EdgeAggregate> aggregate;
-  WindowRanges ranges;  // As in TileNode, also without `aggregate`.
+  std::unique_ptr<EdgeAggregate> aggregate;  // Null for no edges.
+  WindowRanges ranges;                       // Cover all edges of the key range.
+  bool has_all_edges = false;                // Otherwise it serves only windows that have none.
 };
 
 class TileVersions {
  public:
   using Entry = std::pair<const TileVersionId, TileVersion>;
 
-  // The versions of the key range of `id` that are next before and after its position, or null.
-  // Valid until the next add_version.
-  std::array<const Entry*, 2> find_neighbors(const TileVersionId& id) const;
-  // Removes the first added versions while a limit is exceeded.
-  void add_version(const TileVersionId& id, TileVersion version);
+  // The usable version of the key range of `id` that is nearest to its position, if that is nearer
+  // than `max_distance`. Valid until the next non-const call.
+  const Entry* find_nearest_version(const TileVersionId& id, UndoPosition max_distance,
+                                    absl::FunctionRef<bool(const Entry&)> is_usable) const;
+  // Returns false if `version` is too large. It may remove the first added versions.
+  bool try_add_version(const TileVersionId& id, TileVersion version);
   // Removes the first added versions while they precede `position`.
   void trim_versions(UndoPosition position);
   std::size_t get_byte_count() const { return byte_count_; }

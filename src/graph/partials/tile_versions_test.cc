@@ -99,24 +99,36 @@ TEST_P(TileVersionsTest, LateReadsShareTheirCorrections) {
   EXPECT_EQ(folded_count_, kReadCount);
 }
 
-TEST_P(TileVersionsTest, VersionReachesADistantEpochInSeveralReads) {
+TEST_P(TileVersionsTest, ReachesADistantEpochInShortStepsAndOnlyOnce) {
   create_list(kLongListLength);
   advance_tiles(3);
   const Epoch epoch = partition_.get_applied_epoch();
   advance_tiles(60);
-  EXPECT_GT(count_evaluations(epoch), 4096);
-  for (int count = 0; count < 4; ++count) count_evaluations(epoch);
+  const PropertyFilter window{
+      kAt, {Scalar::make_timestamp(2000), Scalar::make_timestamp(kLongListLength - 2000)}};
+  AmountFolder folder("sum", false);
+  EdgeScan scan = make_incoming_scan(kHub);
+  scan.filters = {&window, 1};
+  scan.folder = &folder;
+  int step_count = 0;
+  for (ScanCursor cursor; !cursor.is_done(); ++step_count) {
+    WorkBudget budget = 1000;
+    partition_.get_snapshot(epoch)->scan_edges(scan, cursor, budget,
+                                               [](const EdgeView&) { return true; });
+    EXPECT_LT(std::exchange(folder.evaluation_count, 0), 1024);
+  }
+  EXPECT_GT(step_count, 5);
   folded_count_ = 0;
   EXPECT_LE(count_evaluations(epoch), 1);  // The excluded edge.
   EXPECT_EQ(folded_count_, 1);
 }
 
 TEST_P(TileVersionsTest, FoldsEqualScansInARandomHistory) {
-  create_list(10'000);
+  create_list(20'000);
   constexpr int kEpochCount = 100;
   constexpr int kReadsPerEpoch = 12;
   for (int round = 0; round < kEpochCount; ++round) {
-    write_random_changes(static_cast<int>(draw_below(80)));
+    write_random_changes(static_cast<int>(draw_below(round % 4 == 0 ? 700 : 80)));
     if (round % 3 == 0) write_edge(draw_below(edge_count_), draw_below(400) - 200);
     if (round % 5 == 0) delete_node(1 + draw_below(kNeighborCount));
     const Epoch applied = commit_epoch();
@@ -129,7 +141,7 @@ TEST_P(TileVersionsTest, FoldsEqualScansInARandomHistory) {
       if (count % 5 == 0) folder.irremovable_amount = draw_below(1000);
       // Nearly equal windows share key ranges, on either side of their bounds.
       const TimestampMs begin = 2000 * draw_below(2) + 1000 + draw_below(200);
-      const TimestampMs end = 8000 * draw_below(2) + 3000 + draw_below(200);
+      const TimestampMs end = 18'000 * draw_below(2) + 3000 + draw_below(200);
       verify_fold(folder, count == 0 ? applied : applied - age, begin, end,
                   count % 4 == 3 ? 1 + draw_below(500) : kLargeBudget,
                   Scalar::make_int(get_edge_id(draw_below(edge_count_))));
