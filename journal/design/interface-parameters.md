@@ -192,3 +192,8 @@ Values are always inserted as text. Right-to-left text is isolated from its neig
 controls and decomposed accents are shown as JSON escapes such as `\u200b`. A string is shown in quotes if it is empty, has a tab, a line break or leading, trailing
 or repeated spaces, or looks like quoted or escaped text. The `Content-Security-Policy` forbids other origins, inline code,
 framing and, through Trusted Types, any assignment of a string as markup.
+
+## Admission of requests that wait for an epoch
+
+A request with `events`, `min_epoch` or `min_positions` is judged by the delay projected from the requests that still wait for their epochs.
+A burst of those may take a third of its timeout instead of an eighth; see [carried-checkouts.md](carried-checkouts.md).

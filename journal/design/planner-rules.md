@@ -175,3 +175,12 @@ which query texts take turns and expired reads are dropped. `storage_backlogged_
 
 A storage node runs up to 8 small sub-requests that arrive together as one batch, so that their cache
 misses overlap. It never waits to fill a batch.
+
+## Repeated aggregates and distinct counts
+
+- **Aggregates of a hub's edges** cost the same for any window once a query repeats: `count`, `sum`, `avg`, `min`, `max`, `stDev` and `stDevP`, under deterministic filters
+  and expressions of the edge's own properties. Time bounds and `edge.id <> $id` may differ between the queries. The first two to four queries scan. So does one that reads a neighbour's property or has a window on a list that is not in time order.
+- **Distinct counts** of neighbours or of an edge property make no rows on the first hop, or behind one edge with a given id, under any deterministic filter of the edge.
+  They do if one label is reached through two types or directions, if the filter builds strings or iterates, and for a property of a split hub. A percentile of a numeric edge property scans without rows.
+
+A storage server declines a sub-request if it compiles another plan, as another version may. The gateway then asks another replica, and fails with `UNAVAILABLE` if all decline.

@@ -132,3 +132,18 @@ A replica that is copied meanwhile lacks these epochs. So does a gateway that ha
 - The leader has restarted without the files. It writes none below cluster version 3 or for a trim whose records exceed 32 MiB,
   removes them below two disk reserves, and loads only as many as fit in a quarter of its available memory,
   none of them larger than a sixteenth of it.
+
+## Widened edge blocks
+
+An upsert whose value is far from the others of its block, or is the first to replace a null, widens that column for the whole block.
+A storage node does that only with spare memory and disk space. Otherwise the edge gets a block of its own, which is the [charge](#reserves) of every edge upsert.
+
+## Queues and gateways
+
+Each queue, such as partly received requests or a gateway's waiting events, is limited to a sixth of the available memory, but always takes one request.
+New streams get `THROTTLED` while a gateway without storage has under a quarter of its reserve.
+
+## Moves
+
+Each partition and each target has one move at a time. A rebalance skips a move that does not fit above the target's reserves.
+The replica of a server that is down may take half of a spare's reserves, or all of an empty one.

@@ -298,3 +298,21 @@ node replaces a checkpoint at the latest when it is a third of that time older t
 - A storage node without replicas empties its WAL at once.
 - A stopped node keeps its files. Backups, and the Kafka messages that releases up to 0.2.1 quarantined, are not covered.
 - Files are unlinked, not overwritten. Use disk encryption to protect freed blocks.
+
+## Caches of repeated reads
+
+| Structure | Built for | Serves |
+| --- | --- | --- |
+| Partial aggregates | A repeated aggregate over several thousand edges of a list, until it is unread for `retention_ms` or for about 100,000 changes. At most 64 per list, and about half of the replica's graph memory. A memory shortage discards them, and the sliding windows. | Any deterministic filter and expression of the edge |
+| Sliding window | A repeated distinct count on a list of 4,096 edges or more, until it is unread for `retention_ms`. 21 to 43 bytes per distinct value; at most 32 per list, and about half of the replica's graph memory (`replica_sliding_window_bytes`). | Distinct neighbours or values, also under a filter of the edge |
+
+From 16,384 edges, the other replicas repeat a few of the reads in the background, so their partial aggregates and sliding windows are ready for a failover.
+
+| Operation | Cost |
+| --- | --- |
+| An aggregate that has partial aggregates | Two scans, then O(log degree + updates of the list since the last read), at an epoch up to 2 s old |
+| Distinct neighbours since a time, with an index of repeats | Usually O(log degree + updates of the list since the epoch), at an epoch up to 5 s old |
+| Any other distinct count of one list | Two scans, then O(updates of the list and edges that crossed a bound since the last read) |
+| The greatest or least values of another property | At most one block per match |
+| Any other edge filter; the edges between two nodes, for a type with `id` and without a neighbour index | A scan of the list |
+| Index equality or range | O(log nodes + matches); a string range uses its first 8 bytes |
