@@ -197,3 +197,8 @@ framing and, through Trusted Types, any assignment of a string as markup.
 
 A request with `events`, `min_epoch` or `min_positions` is judged by the delay projected from the requests that still wait for their epochs.
 A burst of those may take a third of its timeout instead of an eighth; see [carried-checkouts.md](carried-checkouts.md).
+
+## Minor differences from Neo4j
+
+`[*]` may stand beside a quantified pattern, and a counted repetition in a regular expression continues after an empty match.
+Of the TCK's scenarios, eight differ because `properties()` includes `id` or because of typing errors, and one because of an offset in 1818.
