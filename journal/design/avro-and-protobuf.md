@@ -56,6 +56,20 @@ The next consumer has no schemas, so its failover depends on the registry. That 
 registry: the source waits and ages, and no message is lost or judged invalid. Saving the schemas would put up to 4 MiB each into the replicated metadata and the backups, and a
 copy would hide a registry that was rebuilt with other ids. A cache on every gateway would need each to follow the topic's ids.
 
+Later runs lasted 45 s each, with the restart after 10 s, on five CPUs of a busy machine. None of 265,043 checked answers was wrong, and every position was exact.
+
+| Killed | Events/s; checkouts/s | Worst staleness | Failed checkouts |
+| --- | --- | --- | --- |
+| The registry | 60,000; 300 | 0.14 s | 0 |
+| The consuming gateway | 60,000; 300 | 1.4 s | 95: 4 on its connections, the others from overload |
+| The same, with one replica | 150,000; 100 | 1.5 s | 1, on its connection |
+| The partition's leader | 60,000; 300 | 11.8 s | 3,819, of which 2,607 were `STALE_SNAPSHOT` |
+| All three | 60,000; 300 | 15.5 s | 6,742, of which 5,008 were `STALE_SNAPSHOT` |
+| The same, with one replica | 150,000; 100 | 15.6 s | 1,089, of which 1,046 were `STALE_SNAPSHOT` |
+
+Kafka replaces a killed leader only after `broker.session.timeout.ms`, by default 9 s. Until then no gateway can prove that it has every message, so a query with `max_staleness_ms` has to fail.
+In the last run the source was fresh again after 15 s, but the driver still had a backlog for the brokers at the end.
+
 Two runs at 400,000 events/s hung with the source at the topic's end. The driver had deadlocked: with a full queue, librdkafka's `rd_kafka_produce_batch` waits while it holds the topic's lock.
 The driver now produces message by message. The server has no producer.
 

@@ -44,4 +44,17 @@ This table is calculated. The pool's limit rose from three threads to seven, and
 | `rd_kafka_consume_batch_queue` | Would save a lock and a clock read for each message, about 4% of the profile. Not built. |
 | Decode Avro without libavro | It would be a decoder of our own. |
 
+## At 400,000 messages/s
+
+`scripts/bench --profile checkout --flagged-accounts 1000 --scale 0.01 --partitions 6 --replicas 1 --storage-nodes 3 --gateways 1 --query-rate 0 --event-rate 400000 --seconds 10 --no-check --kafka --kafka-format avro`,
+alternately, on the CPUs of a busy machine that were free at each start. The gateway's cores include TLS and the driver's confirmations.
+
+| Version | CPUs | Messages/s | Gateway cores | Reader thread | Acknowledgement p99 |
+| --- | --- | --- | --- | --- | --- |
+| Before | 18, 21, 11 | 399,594; 399,344; 374,374 | 2.56, 2.57, 2.31 | 77%, 78%, 69% | 82, 69, 860 ms |
+| After | 18, 14, 11 | 398,467; 400,000; 382,570 | 1.84, 1.84, 1.78 | 48%, 47%, 52% | 65, 49, 680 ms |
+
+Other work took the CPUs during the last pair. It also spoiled the only JSON run (297,152/s on 1.07 cores) and an attempt at 700,000/s, in both of which the driver waited for the brokers. So the highest rate is not measured.
+A live message costs 4.6 µs, more than the calculation's 3.8. **A gateway of four cores meets the criterion, and one of three does not.**
+
 **Decision: one gateway suffices, and the partitions are not shared.**
