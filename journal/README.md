@@ -585,6 +585,7 @@ One entry for each bug of 0.2.0, and for each that a fix caused: who found it, i
 - [PROMISE-133: a storage node was ready before it knew its partitions](bugs/PROMISE-133-ready-without-placement.md)
 - [PROMISE-134: a repaired bulk load was reported as conflicting](bugs/PROMISE-134-repaired-load-conflict.md)
 - [PROMISE-135: a backup exported an epoch of a bulk load in progress](bugs/PROMISE-135-backup-during-load.md)
+- [PROMISE-136: requests that wait for an epoch were admitted and refused at the wrong times](bugs/PROMISE-136-overload-of-waiting-requests.md)
 - [TEST-1: `test_unread_responses_are_bounded` failed once in CI](bugs/TEST-1-unread-responses.md)
 - [TEST-2: The comparison with Neo4j accepted wrong results](bugs/TEST-2-neo4j-comparison-accepted-wrong-results.md)
 - [TEST-3: CI's recorded history checks no deadline or freshness](bugs/TEST-3-history-coverage.md)

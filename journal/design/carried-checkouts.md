@@ -20,14 +20,14 @@ The queries took 7.8 cores in both runs; the higher CPU per checkout is that fig
 | 1,200/s | 7.7; 135 | 20; 106 |
 
 The carried latency follows the acknowledgement's. The backlog does not depend on the payments: the plain run at 1,200/s, repeated, took a mean of 102 ms from commit to close, and the carried one 22 ms.
-Three quarters of that plain run's reads met the writer's latch. The reads of a hub slow its partition's apply, which is a fault of the storage server.
+That plain run had 121,000 suspensions at the writer's latch for 161,000 reads. The reads of a hub [slowed its partition's apply](hot-partition.md), which is fixed there.
 
 | Wrong guess | Evidence, from pairs of runs below the capacity |
 | --- | --- |
 | A request costs the sequencers much | 0.33 against 0.37 cores at 1,000/s, and 1.07 against 1.06 with six servers |
 | Bursts cost more CPU | The servers took 2.2 against 2.5 cores, and 3.45 against 3.43 |
 | Reads arrive before their replica has the epoch | 0.1 to 1.5% of the reads were held, against 0.02 to 1% |
-| The driver, or a limit on requests in flight | The driver took 0.15 cores in both; no request met `max_pending_queries` |
+| The driver | It took 0.15 cores in both |
 
 ## Admission did not see the requests that wait
 
@@ -59,6 +59,18 @@ Real servers, at scale 0.02 and 20,000 events/s, in two alternating pairs of run
 | 12,000: answers/s | 3,599, 3,379 | 3,477, 3,685 |
 
 Their acknowledgement took only 25 ms, so they did not oscillate, and the gain is the first row. The price is a longer queue under overload.
+
+## Both fixes
+
+The first table's load, in two alternating pairs of runs of 5 s. "After" also has other changes of the same day. Cells are p50 and p99 in ms, and the failed checkouts.
+
+| Carried checkouts/s | `b49d1c7b` | After |
+| --- | --- | --- |
+| 1,200 | 37, timeout, 676; 54, timeout, 792 | 20, 42, 0; 23, 58, 0 |
+| 1,800, near the limit of the CPUs | 50, timeout, 1,117; 74, timeout, 2,551 | 25, 76, 15; 54, timeout, 461 |
+
+**The target of 30 ms at 10,000/s is not reached.** A carried checkout takes an acknowledgement and then its queries, and the acknowledgement alone has a p99 of [about 28 ms](query-path-options.md#payment-to-score) at peak.
+The explanation of the 32-core runs rests on their recorded rates and on this smaller reproduction.
 
 ## The oracle's uncertain answers
 

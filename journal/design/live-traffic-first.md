@@ -61,3 +61,30 @@ Half the interval should pass the rows in smaller steps. It gave 22% more rows f
 
 A lone event is the worst case for the ratio: on an idle log it is sealed at once, and beside backfill it waits for the interval. Separate pacing for live batches would
 save half an interval there, for up to twice the epochs, and was not built.
+
+## Three attempts at 70%
+
+On 32 cores the backfill got 39%, at 1.6 times the live p99. **None of these designs was better than the one above, which stays.** They ran on five CPUs of a busy machine: three servers, 12 partitions, epochs of 9 ms,
+20,000 events/s and 1,500 queries/s, for 6 s, with syncs replaced by a sleep. The import without a limit took 346,000 to 438,000 rows/s in such runs. Each figure is one run.
+
+| Syncs of 0.4 ms | Thousand rows/s | Live p99 over that alone | Live p50, ms | Query p99, ms | Cores |
+| --- | --- | --- | --- | --- | --- |
+| Alone | | | 10 to 11 | 1 to 5 | 1.3 to 1.8 |
+| **The design above** | 235, 186, 234, 267, 230 | 1.7 to 1.9 | 17 to 20 | 9 to 11 | 2.9 to 3.4 |
+| A proportional budget, and a pause every 256 epochs (`635c71bd`, with `EG_SEP=0 EG_F=0.85`) | 243, 240 | 1.9, 3.2 | 20, 22 | 12, 20 | 3.2, 3.6 |
+| The same, with backfill in an extra epoch behind each regular one (`635c71bd`) | 283, 235 | 1.9, 2.2 | 18, 16 | 17, 20 | 3.8, 3.7 |
+| Extra epochs, with a slightly lower limit (`54c2fc29`) | 211, 205, 257 | 1.9, 2.1, 1.8 | 15 to 16 | 14 to 18 | 3.7 to 3.8 |
+
+| Syncs of 2.5 ms, and random merchants | | | | | |
+| --- | --- | --- | --- | --- | --- |
+| **The design above** | 218, 245, 180 | 1.7 to 1.8 | 25 to 27 | 13 to 14 | 3.3 to 3.6 |
+| A target that is higher by half of an interval and a slow close, and fewer pauses (`8a040b21`) | 275, 260, 229 | 2.3, 2.2, 2.6 | 30 to 32 | 19 to 29 | 3.7 to 3.9 |
+
+- **Extra epochs** let the live events pass each stage first. In `BackfillTest` they gave 98% of the spare capacity at a p99 of 19 ms, against 87% at 24. On real servers they cost about 0.4 cores of 2.7 spare ones, and
+  the CPUs were then nearly saturated. They may still win where more cores are idle, as at 39%; that was not measured.
+- **The p99 rises about twice as much as the target.** Near saturation the gateways and the main loops wait for a CPU too, and the leader does not see that part. Queries suffer in the same way.
+- **The reference overstates the spare capacity.** Beside the import without a limit, the live stream got 4 to 34% of its rate, so that import also used the live events' share.
+- With extra epochs, a regular one often finds no unclosed backfill. Taking it for a baseline sample raised the baseline from 4 to 5 or 8 ms, and the budget with it.
+- One stall of 70 to 80 ms in the faster runs was no fault of a budget. The benchmark's rows take their 20,011 merchants in turn, so all those lists build their indexes at once. The second table avoids that.
+
+Kafka catch-ups use the same budget, and were not measured.
