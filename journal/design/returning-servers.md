@@ -64,4 +64,8 @@ These runs of 6 s are too short to show that memory is bounded.
 
 - While partitions catch up after `pause-partition`, the answered p99 was 100 ms for two seconds. Those answers include the queries that need these partitions, and the driver cannot tell them apart.
   During the pause it was 64 ms in the first second, in which replies wait behind those that fail after a third of their timeout, and at most 14 ms afterwards.
+  In a second run these were 71 ms, and up to 145 ms in the third second after the resume, on a busier machine.
+- The staleness of `pause-partition` was 1,802 to 1,851 ms in five runs, and 2,081 ms in one. There the producer left the three paused gateways one after another, in 0.9 s instead of 0.3 s.
+  Why its probes did not find them together is unknown. The 60% cover a failover of 0.8 s.
+- A query still takes 2.9 sends. [The known options](query-path-options.md#other-options) save no CPU time, and no other was tried.
 - Handshakes between servers run on their event loops. With P-384 that is 0.9 ms for each attempt to reach a dead peer, and 1.9 ms for each connection.
