@@ -83,6 +83,9 @@ A group in S3 stays with one thread, since each would download all of it. The se
 
 The last file stays slower than CSV on these CPUs. Its million card ids are one dictionary, and a quarter of the CPU time is copying from memory that no cache holds.
 
+Whole imports on the same CPUs, by `scripts/bench-import --rows 5000000 --partitions 12 --replicas 1`, took 5.4 to 6.6 s as CSV. pyarrow's file took 4.9 to 5.1 s, and 4.9 to 5.4 s in one group;
+DuckDB's took 5.0 to 6.2 s, and **6.1 to 7.1 s in one group**. In two single runs with 2 and 3 million rows, every Parquet file was 1% to 26% slower than CSV.
+
 Not measured: a store with real latency. The headers of part files, and a CSV file's ranges, are fetched one after another.
 
 ## Export
