@@ -9,6 +9,7 @@ namespace {
 // The log of such a list holds over 10,000 changes.
 constexpr int kLongListLength = 50'000;
 constexpr int kNeighborCount = 997;
+constexpr TimestampMs kOutlierTime = 900'000;
 
 // The parameter is true if the ids are wide, so that the list is ordered by time and not by id.
 class TileVersionsTest : public FoldTest, public testing::WithParamInterface<bool> {
@@ -77,6 +78,30 @@ class TileVersionsTest : public FoldTest, public testing::WithParamInterface<boo
     return evaluation_count;
   }
 
+  void verify_window(Epoch epoch, TimestampMs begin, TimestampMs end) {
+    AmountFolder folder("sum", false);
+    verify_fold(folder, epoch, begin, end, kLargeBudget, Scalar::make_int(-1));
+  }
+  void delete_edges(int begin_index, int end_index) {
+    for (int index = begin_index; index < end_index; ++index)
+      delete_edge(1 + index % kNeighborCount, kHub, get_edge_id(index));
+  }
+  // Commits an epoch, and starts the log with tiles of only the first edges.
+  Epoch commit_old_epoch() {
+    const Epoch epoch = commit_epoch();
+    for (int count = 0; count < 3; ++count) verify_window(epoch, 0, 4000);
+    return epoch;
+  }
+  // Commits further changes. Reads both epochs without kOutlierTime, and then with it.
+  void verify_widened_window(Epoch old_epoch) {
+    for (int index = 6000; index < 6100; ++index) write_edge(index);
+    const Epoch new_epoch = commit_epoch();
+    for (const TimestampMs end : {kOutlierTime - 1, kOutlierTime}) {
+      verify_window(new_epoch, 5000, end);
+      verify_window(old_epoch, 5000, end);
+    }
+  }
+
   std::mt19937 random_{1};
   std::int64_t edge_count_ = 0;
   int folded_count_ = 0;
@@ -121,6 +146,25 @@ TEST_P(TileVersionsTest, ReachesADistantEpochInShortStepsAndOnlyOnce) {
   folded_count_ = 0;
   EXPECT_LE(count_evaluations(epoch), 1);  // The excluded edge.
   EXPECT_EQ(folded_count_, 1);
+}
+
+TEST_P(TileVersionsTest, WiderWindowSeesADeletedEdgeThatNoTileCovers) {
+  create_list(20'000);
+  write_edge(8000, kOutlierTime - 8000);
+  const Epoch old_epoch = commit_old_epoch();
+  delete_edges(8000, 8001);
+  verify_widened_window(old_epoch);
+}
+
+TEST_P(TileVersionsTest, WiderWindowSeesTheEdgesOfASkippedGap) {
+  create_list(8000);
+  for (; edge_count_ < 20'000; ++edge_count_)
+    write_edge(edge_count_, edge_count_ < 12'000 ? kOutlierTime - edge_count_ : 0);
+  commit_epoch();
+  // No tile then has both outliers and other edges.
+  delete_edges(8000, 9000);
+  delete_edges(11'000, 12'000);
+  verify_widened_window(commit_old_epoch());
 }
 
 TEST_P(TileVersionsTest, FoldsEqualScansInARandomHistory) {
