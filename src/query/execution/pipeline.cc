@@ -148,7 +148,7 @@ std::uint32_t Pipeline::apply_operator(const ScanNodesOperator& scan, std::uint3
 }
 
 // Reading the same copy in all sub-requests keeps it in the cache.
-const Snapshot* Pipeline::find_copy_snapshot() {
+const Snapshot* Pipeline::find_copy_snapshot(LatchWait wait) {
   LocalPartitions& partitions = *context_.partitions;
   const PartitionId target = partitions.get_target();
   const auto& groups = context_.plan->partition_groups;
@@ -158,7 +158,8 @@ const Snapshot* Pipeline::find_copy_snapshot() {
     snapshot = partitions.try_find_snapshot(
         PartitionId(static_cast<std::uint32_t>((target.value + offset) % groups.size())));
   }
-  return snapshot != nullptr ? snapshot : partitions.find_snapshot(target);
+  if (snapshot != nullptr || !partitions.try_latch(target, wait)) return snapshot;
+  return partitions.find_snapshot(target);
 }
 
 std::uint32_t Pipeline::apply_operator(const LoadNodeOperator& load, std::uint32_t index) {
@@ -171,7 +172,7 @@ std::uint32_t Pipeline::apply_operator(const LoadNodeOperator& load, std::uint32
   }
   const Snapshot* snapshot = nullptr;
   if (access->location == DataLocation::kAnyPartition && context_.partitions != nullptr) {
-    snapshot = find_copy_snapshot();
+    snapshot = find_copy_snapshot(LatchWait::kUnlimited);
   } else if (access->location != DataLocation::kNowhere &&
              !reader_.is_visiting(node.get_node_key())) {
     return route_row(index, context_.plan->catalog->get_owner(node.get_node_key()));

@@ -99,7 +99,7 @@ class Pipeline {
                             const OperatorCursor* cursor = nullptr);
 
   // Any local partition, for the properties of which each has a copy.
-  const Snapshot* find_copy_snapshot();
+  const Snapshot* find_copy_snapshot(LatchWait wait);  // Null after a timeout.
 
   bool run_active_row(OperatorQueue& queue);
   bool run_unwind(const UnwindOperator& unwind, std::uint32_t index,

@@ -80,8 +80,10 @@ bool Pipeline::BatchRunner::try_load_nodes(const LoadNodeOperator& load) {
   if (access->location == DataLocation::kOwner)
     return try_load_owned_nodes(load, *access, node_keys_, columns);
   const ReadLatchScope latch_scope;
-  return pipeline_.reader_.try_load_copied_columns(*access, *pipeline_.find_copy_snapshot(),
-                                                   node_keys_, columns);
+  const Snapshot* snapshot = pipeline_.find_copy_snapshot(LatchWait::kLong);
+  awaits_latch_ = snapshot == nullptr;
+  return !awaits_latch_ &&
+         pipeline_.reader_.try_load_copied_columns(*access, *snapshot, node_keys_, columns);
 }
 
 bool Pipeline::BatchRunner::try_load_owned_nodes(const LoadNodeOperator& load,
@@ -160,6 +162,8 @@ void Pipeline::BatchRunner::run_operator() {
     return;
   } else if (try_operator(action)) {
     if (operator_index_++ == failed_index_) failure_count_ = 0;
+  } else if (std::exchange(awaits_latch_, false)) {
+    context_.budget = std::min<WorkBudget>(context_.budget, 0);
   } else {
     const bool is_repeated = std::exchange(failed_index_, operator_index_) == operator_index_;
     failure_count_ = is_repeated ? failure_count_ + 1 : 1;

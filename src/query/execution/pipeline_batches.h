@@ -59,6 +59,7 @@ class Pipeline::BatchRunner {
   Pipeline& pipeline_;
   ExecutionContext& context_;
   Frame& frame_;
+  bool awaits_latch_ = false;  // The operator that has just failed runs again in the next slice.
   State state_ = State::kUnused;
   std::uint32_t operator_index_ = 0;  // The next operator of all rows.
   std::uint32_t failed_index_ = 0;
