@@ -88,5 +88,18 @@ TEST(FragmentBatch, GivesTheResultsOfSeparateRunsOnOnePartition) {
   }
 }
 
+// This thread holds the write latch in every other slice, so a read that slept would never return.
+TEST(FragmentBatch, LoadOfReplicatedValuesPausesAtALatchedPartition) {
+  TransferGraph graph({.partition_count = 1, .work_budget = 1});
+  add_accounts(graph);
+  constexpr std::string_view kQuery = "MATCH ({id: 0})-->(b) RETURN sum(b.tier)";
+  const std::vector<std::string> expected = graph.query_rows(kQuery);
+  std::unique_lock lock(graph.get_cluster().get_partitions()[0]->get_latch(), std::defer_lock);
+  graph.get_cluster().slice_callback = [&] { lock ? lock.unlock() : lock.lock(); };
+  const std::uint64_t initial_count = get_thread_latch_counts().conflict_count;
+  EXPECT_EQ(graph.query_rows(kQuery), expected);
+  EXPECT_GT(get_thread_latch_counts().conflict_count, initial_count);
+}
+
 }  // namespace
 }  // namespace epochgraph
