@@ -597,3 +597,4 @@ One entry for each bug of 0.2.0, and for each that a fix caused: who found it, i
 - [TEST-9: a test's memory limit ignored the threads of a restart](bugs/TEST-9-thread-stacks-after-a-restart.md)
 - [TEST-10: a test killed a node twice](bugs/TEST-10-signal-to-an-exited-node.md)
 - [TEST-12: added sequencers were never promoted between a test's pauses](bugs/TEST-12-promotion-between-pauses.md)
+- [TEST-13: a test's readers could finish before its writer's first epoch](bugs/TEST-13-readers-without-epochs.md)

@@ -16,7 +16,7 @@ one worker on the standard profile had a p99 of 18 to 54 ms.
 | Checkpoints, hashes, index checks, maintenance | Pool threads, under that lock | |
 | A reader meets the writer | It spins for 20 µs, and the writer admits it between groups of records. Otherwise its slice ends, and it is tried again after 30 µs. | Fibers: each thread-local buffer would become a hazard. Restarting the read: long ones starve. |
 
-A worker can still sleep inside a row: on the shared replicated values, and in a subquery. `event_loop_latch_sleeps_total` counts that.
+A worker can still sleep inside a row: on the shared replicated values, and in a subquery. `event_loop_latch_sleeps_total` counts that. [Later changes](hot-partition.md) removed most of those sleeps.
 
 ## Measurements
 

@@ -103,7 +103,7 @@ Five workers read that partition, and its writer admits them every five records 
 | Keeps it four times as long, and blocks new readers for 1 ms | 149,000 | 64; timeout | 4.1% |
 | Keeps it for 2 ms | 261,000 | 91; timeout | 18% |
 
-No variant was kept. Readers and writer together seem to need more than the latch's time, so the partition needs reads that do not exclude writes, or a split of its hub by read load. Neither was tried.
+No variant was kept. Readers and writer together seem to need more than the latch's time, so the partition needs reads that do not exclude writes, or a split of its hub by read load. Neither was tried. [The cause](hot-partition.md) was later found in the reads.
 
 ## A soak on one machine
 

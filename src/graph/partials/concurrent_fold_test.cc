@@ -29,11 +29,17 @@ TEST_P(ConcurrentFoldTest, ReadersAtDifferentEpochsAgreeWithScans) {
 
   std::array<std::atomic<std::uint64_t>, kReaderCount> pinned_epochs{1, 1, 1};
   std::atomic<int> started_read_count = 0;
+  std::atomic<int> written_epoch_count = 0;
   std::atomic<int> folded_read_count = 0;
   std::atomic<int> block_count = 0;
   const auto run_reader = [&](int index) {
     std::mt19937 random(index);
     for (int count = 0; count < kReadCount; ++count) {
+      // Each read overlaps one epoch. Without epochs, no read would be as new as the list's log.
+      const int read_index = started_read_count++;
+      started_read_count.notify_one();
+      for (int epoch_count = 0; (epoch_count = written_epoch_count) < read_index;)
+        written_epoch_count.wait(epoch_count);
       {
         const ReadLatchScope latch_scope;
         partition_.get_latch().hold_shared();
@@ -41,8 +47,6 @@ TEST_P(ConcurrentFoldTest, ReadersAtDifferentEpochsAgreeWithScans) {
         pinned_epochs[index] =
             applied - std::min<std::uint64_t>(random() % 4, applied - pinned_epochs[index]);
       }
-      ++started_read_count;
-      started_read_count.notify_one();
       const Epoch epoch(pinned_epochs[index]);
       const PropertyFilter window{kAt, {Scalar::make_timestamp(static_cast<int>(random() % 2000))}};
       AmountFolder folder(std::to_string(count % 2), GetParam());
@@ -61,9 +65,8 @@ TEST_P(ConcurrentFoldTest, ReadersAtDifferentEpochsAgreeWithScans) {
     readers[index] = std::jthread(run_reader, index);
 
   std::mt19937 random(kReaderCount);
-  for (int read_count = 0; read_count < kReaderCount * kReadCount;
-       read_count = started_read_count) {
-    started_read_count.wait(read_count);
+  while (written_epoch_count < kReaderCount * kReadCount) {
+    started_read_count.wait(written_epoch_count);
     const auto draw_id = [&] { return static_cast<std::int64_t>(random() % next_id); };
     for (int count = 0; count < 4; ++count) {
       write_edge(next_id++, 1);
@@ -76,6 +79,8 @@ TEST_P(ConcurrentFoldTest, ReadersAtDifferentEpochsAgreeWithScans) {
     commit_epoch();
     partition_.advance_horizon(Epoch(*std::ranges::min_element(pinned_epochs, std::less<>())));
     partition_.run_maintenance_step(500);
+    ++written_epoch_count;
+    written_epoch_count.notify_all();
   }
   readers.clear();
   EXPECT_GT(folded_read_count, kReaderCount * kReadCount / 2);
