@@ -9,8 +9,16 @@ void insert_node(NodeRole role, NodeRecord& record, std::uint32_t version, Store
   for (ByteReader reader(record.get_properties()); !reader.is_at_end();) {
     const auto [property, value] = read_property(reader);
     if (!definitions[property.value].is_indexed) continue;
-    if (role == NodeRole::kOwned)
-      store.indexes.at({label, property}).stage_value(value, record.key);
+    if (role == NodeRole::kOwned) {
+      PropertyIndex& index = store.indexes.at({label, property});
+      // The staged values of all indexes share pages, which the entries of one cannot reuse.
+      constexpr std::size_t kMaxStagedIndexCount = 2;
+      if (store.indexes.size() <= kMaxStagedIndexCount) {
+        index.stage_value(value, record.key);
+      } else {
+        index.add_value(value, record.key);
+      }
+    }
     if (version == 1 && store.catalog->is_replicated(label, property))
       store.replicated.get_store()->load_value(record.key, {property, value});
   }

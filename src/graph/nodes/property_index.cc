@@ -97,9 +97,9 @@ bool PropertyIndex::add_staged_values(const std::function<bool(std::uint64_t)>& 
   constexpr std::size_t kMaxSortThreadCount = 8;
   if (!staged_keys_) return true;
   sort_in_parallel(staged_keys_->begin(), staged_keys_->end(), kMaxSortThreadCount);
-  for (; !staged_keys_->empty(); staged_keys_->pop_front()) {
-    if (may_extend && staged_keys_->size() % kKeysPerCheck == 0 &&
-        !may_extend(kKeysPerCheck * sizeof(Entries::value_type))) {
+  for (std::size_t count = 0; !staged_keys_->empty(); ++count, staged_keys_->pop_front()) {
+    if (may_extend && count % kKeysPerCheck == 0 &&
+        !may_extend(std::min(kKeysPerCheck, staged_keys_->size()) * sizeof(Entries::value_type))) {
       return false;
     }
     entries_.try_emplace(entries_.end(), staged_keys_->front());

@@ -61,6 +61,12 @@ TEST(PropertyIndex, AddsStagedValuesWhileMemoryLasts) {
   EXPECT_EQ(count_keys(kValueCount - 1000, kValueCount), 0U);
 }
 
+TEST(PropertyIndex, ChecksMemoryBeforeFirstStagedValue) {
+  PropertyIndex index(ScalarType::kInt);
+  index.stage_value(Scalar::make_int(1), make_node(1));
+  EXPECT_FALSE(index.add_staged_values([](std::uint64_t) { return false; }));
+}
+
 TEST(PropertyIndex, RangesFindEveryRetainedString) {
   std::mt19937 random(1);
   const auto draw_text = [&] {
