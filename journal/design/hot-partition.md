@@ -94,7 +94,8 @@ Three runs of `b49d1c7b`, and then three of `225fb1c6`, which also has other cha
 | 4,500, which fills the CPUs | Before | 64; 60; 59% | Timeout | 37,500; 35,900; 36,800 | 1,980; 2,200; 2,080 |
 | | After | 0; 4; 39% | 17; timeout; timeout | 45,000; 45,000; 44,700 | 21; 62; 154 |
 
-A run of 48 s at 3,500 checkouts/s, with the first design of versions, had no wrong answer among 46,736, no sleep on a latch, and constant memory for old versions.
+Three runs of 30 s at 3,500 checkouts/s kept 45,000 events/s; the checked one had no wrong answer among 85,923, and no sleep on a latch. 0.6 to 3.8% of their checkouts failed, in a few separate seconds.
+So did 0.4% in a run whose hub had 1% of the loaded payments, and the workers waited for a CPU for up to a quarter of the time, so the cause of those seconds is not known.
 On the production profile with one partition, workers slept 31 times in a run before, 220 times with skipped admissions, and never once batches were suspended. None of 60,465 answers was wrong.
 With 20 partitions, the standard and production profiles showed no loss beyond the noise.
 
@@ -103,7 +104,7 @@ With 20 partitions, the standard and production profiles showed no loss beyond t
 - **The first design of versions** reverted all changes in the old way if the nearest version was over 4,096 changes away. That took 3.7 ms, ended at an arbitrary key, and so missed the versions in its next step too.
   Ranges that ended with the step's budget missed them as well, and so did those with one old row outside of the window. Such a row now ends the range.
 - **A read never arrived** if a version that its window could not use was nearer than the one that it had just stored. The random test found that before it was committed.
-- **Prefetching without the latch, alone,** made a test with a reader that never pauses over ten times slower. Skipped admissions restored it.
+- **Prefetching without the latch, alone,** made the tests with a reader that never pauses take 4.7 s. With skipped admissions they take 0.3 s.
 
 ## Left open
 
