@@ -134,7 +134,40 @@ Single runs of `--profile checkout --scale 0.25`: 10 s each, and 8 s with `--dri
 With the same CPU withheld, 3,000 checkouts/s had a p50 of 17 without their payments, and overloaded the cluster with them, as at `b7bd062e`. So the host
 alone probably does not explain that; the cause was not examined. On a quiet host, `e7eae769` had a p99 of 18 at 3,000/s; whether the host explains the whole difference is unknown.
 
-## Not measured
+## Interfaces, capacity and peers at `b49d1c7b`
 
-No run on a quiet host gave the capacity, the cost of Bolt or Kafka, or the baseline. There is no run of a fault on the checkout profile, of `scripts/bench-full-size` at its
-full size on these machines, of FalkorDB or Neo4j, or of 15 minutes.
+`--scale 0.25`, in turn: HTTP and Bolt for 15 s, and `--kafka` for 12 s. None of 101,234 checked answers was wrong, and no query failed.
+This driver pipelined up to eight Bolt transactions on a connection, which the official drivers do not.
+
+| | HTTP | Bolt | Kafka, JSON |
+| --- | --- | --- | --- |
+| Withheld | 1.1, 0.2, 0.0 | 0.9, 1.1, 0.2 | 0.4, 2.7, 0.0 |
+| Query p50 | 0.82, 0.86, 0.82 | 6.5, 6.0, 4.7 | 0.92, 1.5, 0.80 |
+| Query p99 | 18.4, 3.2, 2.8 | 28.7, 26.4, 20.0 | 4.3, 11.1, 2.8 |
+| Staleness p99 | 77, 29, 30 | 29, 30, 28 | 65, 86, 55 |
+| Server cores | 12.7, 13.4, 13.0 | 17.7, 18.1, 18.5 | 14.4, 14.0, 13.9 |
+| µs per query; per event | 209, 213, 205; 18, 19, 19 | 322, 327, 349; 19, 20, 18 | 204, 201, 212; 25, 24, 22 |
+
+One search each with `--seconds 4 --capacity`. None of 79,096 checked answers was wrong.
+
+| Queries/s | Events/s | Withheld | Query p99 | Staleness p99 | Server cores |
+| --- | --- | --- | --- | --- | --- |
+| 80,000 | 250,000 | 0.0 | 3.3 | 33 | 17.7 |
+| **120,000** | 250,000 | 1.1 | 7.7 | 35 | 21.6 |
+| 126,000; 132,000; 147,000; 169,000 | 250,000 | 2.2 to 3.8 | 27; 52; 48; 201 | 58 to 120 | 21 |
+| 40,000 | **599,000** | 0.0 | 4.2 | 44 | 18.0 |
+| 40,000 | 631,000; 664,000; 735,000; 855,000 | 0.1 to 0.6 | 14; 16; 24; 13 | 61; 80; 242; 260 | 21 |
+
+Single runs of `scripts/bench-peers --template ...`, for PostgreSQL and FalkorDB at once on separate halves of the machine, with nothing withheld. Cells are queries/s and p99.
+None of 352,010 checked answers was wrong. The three templates that were left out had ratios of 2.3 to 3.8 at `c94d669c`.
+
+| | PostgreSQL 18.6, 36,000 events/s | epochgraph | Ratio | FalkorDB 4.16.3, 4,000 events/s | epochgraph | Ratio |
+| --- | --- | --- | --- | --- | --- | --- |
+| Mix | 24,373; 5.1 | 151,988; 8.7 | 6.2 | 992; 45 | 195,516; 9.0 | 197 |
+| Mix, 16 in flight | 24,070; 5.1 | 73,626; 0.59 | 3.1 | 978; 197 | 75,938; 0.52 | 78 |
+| `merchant_card_testing` | 75,424; 0.85 | 250,944; 6.5 | 3.3 | 890; 8.6 | 281,431; 7.8 | 316 |
+| `linked_accounts` | 22,744; 4.5 | 187,732; 5.6 | 8.3 | | | |
+| `mule_chain` | 29,428; 2.1 | 168,996; 9.7 | 5.7 | | | |
+| `ring_merchants` | 5,162; 34 | 33,692; 4.0 | 6.5 | | | |
+
+PostgreSQL's `merchant_card_testing` had reached 139,000/s in the earlier run, against which the ratio would be 1.8. Neo4j loaded 30,000 edges/s, and a timeout of 440 s ended its run before the first query.
