@@ -87,6 +87,7 @@ Some commit ids [no longer resolve](design/unreleased-work.md#commit-ids-that-no
 | [Lists in time order](design/lists-in-time-order.md) | Windows and totals with random edge ids |
 | [Comparing random queries with Neo4j](design/neo4j-comparison.md) | A million generated queries, and each disagreement |
 | [Loading a checkpoint on several threads](design/parallel-checkpoint-load.md) | Restart time of a large replica |
+| [Checkpoints of at most four times the WAL](design/checkpoint-write-ratio.md) | The write ratio, dividing hubs in a replay, and one partition at full size |
 | [Replaying the WAL on several threads](design/parallel-replay.md) | Fewer checkpoints of a large replica; why there are no difference files |
 | [Java's regular expressions on RE2](design/regular-expressions.md) | Translating the syntax of `=~` |
 | [Throttling on memory, disk space and slow partitions](design/resource-limits.md) | Stopping growth while deletes and reads go on |

@@ -116,3 +116,20 @@ and the run is longer than the TTL of 30 minutes. No query failed, and none of 4
 | Of a sequencer | 135 | 120 | 130 | 139 |
 
 A storage server grew by 1.3 MiB a minute until the TTL had passed, and by 0.4 afterwards, so the run does not prove a plateau. It had no faults.
+
+A second run, of `b49d1c7b`, had `--seconds 4500 --fault kill-storage --fault-at 2400`. Only 8 queries failed, for lost connections, and none of 38,260 checked answers was wrong.
+Of the probes with `min_positions`, 333 failed; the busy machine stalled acknowledgements for up to 3.4 s.
+
+| Resident MiB, mean of five minutes from minute | 5 | 15 | 25 | 35 | 45 | 55 | 60 | 65 | 70 |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| The two servers that kept running | 357, 351 | 369, 364 | 365, 360 | 372, 366 | 379, 365 | 389, 378 | 390, 380 | 390, 379 | 390, 379 |
+| The one that was killed at minute 40 | 349 | 363 | 358 | 367 | 367 | 377 | 378 | 377 | 375 |
+| A sequencer | 140 | 137 | 126 | 125 | 122 | 136 | 135 | 136 | 139 |
+| Epochs/s | 453 | 439 | 380 | 376 | 300 | 464 | 447 | 445 | 363 |
+
+**Memory plateaus, and no leak was found.** From minute 55 on, the servers' slopes are -0.10, 0.10 and 0.05 MiB a minute, and the restarted one returned to the level of the others.
+The graph stayed at 210 MiB from minute 10 on, and the versions at 25.5. One server's allocated heap was 71, 76, 75 and 68 MiB at minutes 39, 54, 64 and 73.
+Half of that is blocks of 512 bytes, as deques have them, and 9 MiB are buffers of 20 kB.
+
+The rise of 20 MiB before minute 55 came in steps, the largest when the epoch rate rose, and 15 MiB of it lay in mappings with huge pages.
+Probably the heap's huge-page arena keeps the pages of its peaks resident; that was not proved.

@@ -1,5 +1,7 @@
 # Replaying the WAL on several threads
 
+[A later design](checkpoint-write-ratio.md) replaced the estimate of the speedup, divides hubs, and ran at full size.
+
 ## Problem
 
 One of 60 partitions of 25 billion edges has 417 million edges, which are a checkpoint of 28 GB in the checkout profile. Its share of the stream logs about 0.5 MB/s.
