@@ -128,6 +128,7 @@ Some commit ids [no longer resolve](design/unreleased-work.md#commit-ids-that-no
 - [Live traffic first](design/live-traffic-first.md)
 - [400 million nodes and 12 billion edges](design/full-size.md)
 - [Full size, three sites and a soak](design/cluster-runs-0.3.0.md)
+- [Three sites after the hot partition's fix](design/three-sites-after-the-hot-partition.md)
 - [Hub merging](design/hub-merging.md)
 - [Mapping a source's messages on several threads](design/kafka-converter-pool.md)
 - [The CPU time of a mapped message](design/mapping-cost.md)
@@ -587,6 +588,7 @@ One entry for each bug of 0.2.0, and for each that a fix caused: who found it, i
 - [PROMISE-134: a repaired bulk load was reported as conflicting](bugs/PROMISE-134-repaired-load-conflict.md)
 - [PROMISE-135: a backup exported an epoch of a bulk load in progress](bugs/PROMISE-135-backup-during-load.md)
 - [PROMISE-136: requests that wait for an epoch were admitted and refused at the wrong times](bugs/PROMISE-136-overload-of-waiting-requests.md)
+- [PROMISE-137: the end of a wide outage starts needless moves (open)](bugs/PROMISE-137-moves-at-the-end-of-an-outage.md)
 - [TEST-1: `test_unread_responses_are_bounded` failed once in CI](bugs/TEST-1-unread-responses.md)
 - [TEST-2: The comparison with Neo4j accepted wrong results](bugs/TEST-2-neo4j-comparison-accepted-wrong-results.md)
 - [TEST-3: CI's recorded history checks no deadline or freshness](bugs/TEST-3-history-coverage.md)
