@@ -442,6 +442,7 @@ One entry for each bug of 0.2.0, and for each that a fix caused: who found it, i
 - [CRASH-80: the totals of a long list widened without a charge](bugs/CRASH-80-uncharged-totals.md)
 - [CRASH-81: repeated reads kept overloaded replicas busy](bugs/CRASH-81-repeated-reads.md)
 - [CRASH-82: a node without replicas divided by zero](bugs/CRASH-82-round-without-replicas.md)
+- [CRASH-83: queries time out while the partial aggregates of hubs are built (open)](bugs/CRASH-83-cold-partial-aggregates.md)
 - [SEC-1: input after a TLS `close_notify` was buffered without a limit](bugs/SEC-1-input-after-close-notify.md)
 - [SEC-2: request headers alone made a gateway allocate gigabytes](bugs/SEC-2-declared-body-size.md)
 - [SEC-3: clients without a token blocked other clients](bugs/SEC-3-clients-without-a-token.md)

@@ -61,7 +61,7 @@ So no whole round was run at this size. At `--scale 0.2` on a busy machine, two 
 I had expected 10 s for the checkpoint and 3 s per GB of WAL. The restart used only 12.5 cores on average, and was not profiled at this size.
 The replicated values, the node tables and the merge of one node are each built by one thread, and every batch of 64 MiB ends with a barrier.
 
-**The failed checkouts are unexplained.** At `--scale 0.7` with three replicas none failed in 5 s, and one took 0.32 ms.
+**The failed checkouts probably come from cold partial aggregates** ([CRASH-83](../bugs/CRASH-83-cold-partial-aggregates.md)), as smaller graphs later showed. At `--scale 0.7` with three replicas none failed in 5 s, and one took 0.32 ms.
 
 **The rebuild** needs three replicas, which did not fit in 77 GB of disk. At `--scale 0.7`, with the rate limit that full size gets (205 MiB/s per peer), 5.8 GB served 28.3 s after the start.
 In proportion, 28.4 GB take 139 s. All three servers shared one disk.
@@ -74,7 +74,7 @@ In proportion, 28.4 GB take 139 s. All three servers shared one disk.
 | 1,500, for 30 s | 831 | 6.0 ms | 19,121 |
 
 On a busy machine, 490 of 500 a second were answered with 2.8 million edges, at 0.86 ms. With 14 million and 10,000 events/s, all of 100 were, at 2.2 ms, and no function had over 8% of the profile.
-The cause was not found, and later changes to the reads of hubs were not measured at this size.
+CRASH-83 may explain these failures too. Later changes to the reads of hubs were not measured at this size.
 
 ## What failed
 
