@@ -64,4 +64,4 @@ It was found after the last source change of 0.3.0. Options, none of them measur
 
 Until then, send the queries for the largest hubs repeatedly, or with a long timeout, before the traffic starts.
 
-**Test.** None. Whether a read exceeds its timeout depends on the machine, and needs millions of edges.
+**Test.** The expected failure in `tests/known_bugs/test_cold_aggregates.py` shows the scan after a restart. Whether a read also exceeds its timeout depends on the machine, and needs millions of edges.
