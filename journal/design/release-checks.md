@@ -93,3 +93,11 @@ The limit of stream hashes was tried only with a lowered setting. Two steps for 
 The same delay could reorder updates across a change of keys, so the step now says to let the source catch up first.
 
 Repeated at `ef37ebc9`: `scripts/demo` passed. `scripts/test` failed only `test_cluster_version_is_raised` on the new archive of 0.3.0, which has no version to raise. That case is now left out.
+
+Repeated at `c44e3742`, the last change of the source, in a new root and on ten CPUs:
+
+| Step | Result |
+| --- | --- |
+| `scripts/demo` | 1,918 answers checked, none wrong |
+| `scripts/test` | 1,720 unit and 887 other tests passed, 22 failed as expected, and none failed. 48 were skipped. |
+| The checkout profile on the Debian package in another minimal root, and on the archive | 6,288 and 6,592 answers checked, none wrong |
