@@ -13,6 +13,7 @@ constexpr std::uint64_t kLiveBytesPerGuaranteedByte = 9;
 constexpr std::uint64_t kMaxGuaranteedBytes = 16 * kBackfillPartBytes;
 // A part ends with the record or message that reaches its size.
 constexpr std::uint64_t kMaxBaselineBytes = kBackfillPartBytes * 3 / 2;
+constexpr std::uint64_t kMaxBaselineEpochInterval = 256;
 constexpr double kMaxBudgetBytes = 4 << 20;
 // With these factors, the budget is stable when about one epoch in five misses the target.
 constexpr double kGrowthFactor = 1.025;
@@ -109,16 +110,21 @@ void BackfillLimiter::record_close(Epoch closed_epoch, Duration epoch_interval, 
 }
 
 bool BackfillLimiter::needs_baseline() const {
-  return epochs_since_baseline_ >= kBaselineEpochInterval;
+  return epochs_since_baseline_ >= baseline_epoch_interval_;
 }
 
 void BackfillLimiter::update_baseline(Duration latency) {
   const Duration previous_latency = std::exchange(last_baseline_sample_, latency);
   // While the samples fall, they may still include the wait behind a backlog.
-  if (baseline_ && latency >= std::min(*baseline_, previous_latency)) epochs_since_baseline_ = 0;
+  if (baseline_ && latency >= std::min(*baseline_, previous_latency)) {
+    if (needs_baseline())
+      baseline_epoch_interval_ = std::min(2 * baseline_epoch_interval_, kMaxBaselineEpochInterval);
+    epochs_since_baseline_ = 0;
+  }
   if (!baseline_ || latency < *baseline_ * 2 / 3) {
     baseline_ = (baseline_.value_or(latency) + latency) / 2;
     baseline_deviation_ /= 2;
+    baseline_epoch_interval_ = kMinBaselineEpochInterval;
     return;
   }
   baseline_deviation_ +=
@@ -126,11 +132,12 @@ void BackfillLimiter::update_baseline(Duration latency) {
   *baseline_ += (latency - *baseline_) / kSmoothingDivisor;
 }
 
-// An epoch that takes a whole interval longer would leave the storage servers no idle time.
+// Without backfill, a slow live event waits for an interval and a slow close. Backfill may add half
+// of that time; the rest of the factor 2 is for the epochs that miss the target.
 Duration BackfillLimiter::compute_target_latency(Duration epoch_interval) const {
   const Duration baseline = baseline_.value_or(Duration());
-  return baseline + std::min(baseline_deviation_, baseline / 2) +
-         std::max(epoch_interval * 3 / 4, baseline / 3);
+  const Duration slow_close = baseline + std::min(baseline_deviation_, baseline / 2);
+  return slow_close + (epoch_interval + slow_close) / 2;
 }
 
 }  // namespace epochgraph

@@ -37,8 +37,7 @@ class BackfillLimiter {
   void record_close(Epoch closed_epoch, Duration epoch_interval, MonotonicTime now);
 
  private:
-  // After this many epochs without a sample of the baseline, the backfill pauses for one.
-  static constexpr std::uint64_t kBaselineEpochInterval = 64;
+  static constexpr std::uint64_t kMinBaselineEpochInterval = 16;
   // Below a part, so that the next one waits for the close of the previous one.
   static constexpr double kMinBudgetBytes = kBackfillPartBytes * 0.8;
 
@@ -70,7 +69,10 @@ class BackfillLimiter {
   std::optional<Duration> baseline_;
   Duration baseline_deviation_{};
   Duration last_baseline_sample_{};
-  std::uint64_t epochs_since_baseline_ = kBaselineEpochInterval;
+  // After this many epochs without a sample of the baseline, the backfill pauses for one. It doubles
+  // with each sample that confirms the baseline.
+  std::uint64_t baseline_epoch_interval_ = kMinBaselineEpochInterval;
+  std::uint64_t epochs_since_baseline_ = kMinBaselineEpochInterval;
 };
 
 }  // namespace epochgraph
