@@ -125,6 +125,16 @@ TEST_F(BackfillTest, LiveLatencyAtMostDoublesWhileBackfillGetsMostOfTheSpareCapa
   EXPECT_GE(beside.backfill_rate, 0.7 * spare_rate);
 }
 
+TEST_F(BackfillTest, LiveEventsDoNotWaitForTheBackfillOfTheirInterval) {
+  const Measurement alone = measure_load(1s, 1000, false);
+  measure_load(1s, 1000, true);
+  const Epoch start_epoch = gateway.saved_epoch;
+  const Measurement beside = measure_load(1500ms, 1000, true);
+  EXPECT_NEAR(gateway.saved_epoch.value - start_epoch.value, 2 * (1500ms / 9ms), 20);
+  EXPECT_LE(beside.live_p99, alone.live_p99 * 3 / 2);
+  EXPECT_GE(beside.backfill_rate, 0.9 * (1s / kApplyTime - alone.live_rate));
+}
+
 TEST_F(BackfillTest, BackfillYieldsToLiveTrafficThatStartsLater) {
   EXPECT_GE(measure_load(1s, 0, true).backfill_rate, 0.9 * (1s / kApplyTime));
   // The backlog that the throttle has allowed drains, and the epoch interval shrinks again.

@@ -171,12 +171,14 @@ std::optional<MonotonicTime> Leader::run_pending_work() {
       }
     }
     const MonotonicTime seal_time =
-        std::max(tail_.is_epoch_full()
+        std::max(tail_.is_epoch_full() || tail_.open.is_extra
                      ? now
                      : pacer_.get_seal_time(has_open_content() || has_rejoin_content(), now),
                  tail_.clock.get_min_seal_time());
     if (now < seal_time) {
-      next_seal_time = seal_time;
+      const MonotonicTime extra_time = get_extra_epoch_time();
+      next_seal_time =
+          extra_time > now && has_waiting_backfill() ? std::min(seal_time, extra_time) : seal_time;
       break;
     }
     if (!seal_epoch(now)) break;
@@ -201,7 +203,7 @@ std::optional<MonotonicTime> Leader::run_pending_work() {
 
 void Leader::record_closed_epochs(MonotonicTime now) {
   pacer_.record_close(progress.get_closed_epoch(), now);
-  backfill_limiter_.record_close(progress.get_closed_epoch(), pacer_.get_interval(), now);
+  backfill_limiter_.record_close(progress.get_closed_epoch(), pacer_.get_min_interval(), now);
   recorded_closed_index_ = std::max(recorded_closed_index_, history.get_first_index());
   for (; recorded_closed_index_ < history.get_last_index(); ++recorded_closed_index_) {
     const EpochRecord& record = history.get_record(recorded_closed_index_ + 1);
@@ -365,9 +367,11 @@ bool Leader::seal_epoch(MonotonicTime now) {
   ByteWriter writer(payload);
   entry.encode(writer, get_log_version());
 
-  pacer_.record_seal(tail_.last_epoch, has_open_content(), now);
+  tail_.open.is_extra ? pacer_.record_extra_seal(tail_.last_epoch, now)
+                      : pacer_.record_seal(tail_.last_epoch, has_open_content(), now);
   if (has_open_content())
-    backfill_limiter_.record_seal(tail_.last_epoch, has_waiting_backfill(), now);
+    backfill_limiter_.record_seal(tail_.last_epoch, tail_.open.is_extra, has_waiting_backfill(),
+                                  now);
   const raft::LogIndex index =
       raft.append_entry(raft::SharedBytes(std::move(payload)), std::move(tail_.open.voters));
   GRAPH_CHECK(tail_.sealed.empty() || tail_.sealed.back().index < index,

@@ -98,6 +98,8 @@ class Leader : private LeaderDependencies {
   void admit_batches(MonotonicTime now);
   void expire_requests(MonotonicTime now);
   bool has_waiting_backfill() const;
+  MonotonicTime get_extra_epoch_time() const;
+  void admit_spare_backfill(MonotonicTime now);
   void admit_backfill(std::uint64_t byte_count, MonotonicTime now);
   // Adds about `byte_count` bytes of divided_batch_ to the open epoch, and returns their number.
   std::uint64_t add_backfill_part(std::uint64_t byte_count, MonotonicTime now);

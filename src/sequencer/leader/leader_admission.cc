@@ -1,5 +1,5 @@
 // How Leader fills the open epoch with batches: backfill's minimum share, then live batches, then
-// more backfill.
+// more backfill, which beside live traffic makes it an extra epoch.
 #include <algorithm>
 
 #include "model/record.h"
@@ -55,7 +55,22 @@ void Leader::admit_batches(MonotonicTime now) {
       add_backfill_part(BackfillLimiter::kUnlimitedBytes, now);
     add_request(*std::move(batch), now, has_request_outcomes);
   }
-  admit_backfill(backfill_limiter_.compute_spare_bytes(pacer_.get_interval(), now), now);
+  admit_spare_backfill(now);
+}
+
+MonotonicTime Leader::get_extra_epoch_time() const {
+  return backfill_limiter_.get_extra_epoch_time(pacer_.get_interval(), has_open_content(),
+                                                tail_.sealed.empty());
+}
+
+void Leader::admit_spare_backfill(MonotonicTime now) {
+  const std::uint64_t byte_count =
+      backfill_limiter_.compute_spare_bytes(pacer_.get_min_interval(), now);
+  const bool is_limited = byte_count != BackfillLimiter::kUnlimitedBytes;
+  if (is_limited && now < get_extra_epoch_time()) return;
+  const std::size_t batch_count = tail_.open.batches.size();
+  admit_backfill(byte_count, now);
+  tail_.open.is_extra |= is_limited && tail_.open.batches.size() > batch_count;
 }
 
 void Leader::expire_requests(MonotonicTime now) {

@@ -33,6 +33,7 @@ struct OpenEpoch {
   std::uint64_t byte_count = 0;
   std::uint64_t broadcast_byte_count = 0;  // An estimate of what slicing adds.
   MonotonicTime first_admission_time;
+  bool is_extra = false;  // See BackfillLimiter. It is sealed at once.
   std::uint64_t position_byte_count = 0;
   EpochSuppressions suppressions;
   format::StoredRequestGroup request_group;
