@@ -18,6 +18,9 @@
 
 namespace epochgraph {
 
+inline double xp(const char* n, double d) { const char* v = getenv(n); return v ? atof(v) : d; } // XP
+inline const bool kSep = xp("EG_SEP", 1); // XP
+
 class BackfillLimiter {
  public:
   static constexpr std::uint64_t kUnlimitedBytes = ~std::uint64_t{0};
@@ -33,12 +36,12 @@ class BackfillLimiter {
 
   void record_admission(IngestPriority priority, std::uint64_t byte_count);
   // Call for each epoch with content. `is_backfill_waiting` if the budget has held some back.
-  void record_seal(Epoch epoch, bool is_backfill_waiting, MonotonicTime now);
+  void record_seal(Epoch epoch, bool is_backfill_waiting, bool is_sample, MonotonicTime now);
   void record_close(Epoch closed_epoch, Duration epoch_interval, MonotonicTime now);
 
  private:
   // After this many epochs without a sample of the baseline, the backfill pauses for one.
-  static constexpr std::uint64_t kBaselineEpochInterval = 64;
+  static constexpr std::uint64_t kBaselineEpochInterval = 256;
   // Below a part, so that the next one waits for the close of the previous one.
   static constexpr double kMinBudgetBytes = kBackfillPartBytes * 0.8;
 
@@ -54,7 +57,9 @@ class BackfillLimiter {
     bool is_limited = false;   // Backfill was waiting, and all that was unclosed had a budget.
   };
 
-  Duration compute_target_latency(Duration epoch_interval) const;
+  bool is_live_stream_steady(Duration epoch_interval, MonotonicTime now) const;
+  Duration compute_max_latency(Duration epoch_interval, MonotonicTime now) const;
+  void update_budget(Duration latency, Duration max_latency);
   bool needs_baseline() const;
   void update_baseline(Duration latency);
 
@@ -65,7 +70,9 @@ class BackfillLimiter {
   std::uint64_t unclosed_bytes_ = 0;  // Includes open_bytes_.
   std::uint64_t live_bytes_ = 0;      // Those for which backfill has not had its share yet.
   double budget_bytes_ = kMinBudgetBytes;
-  bool is_starting_ = true;  // Until the latency first approaches the target.
+  Duration latency_{};
+  Duration latency_deviation_{};
+  Duration live_gap_ = 1s;
   // The smoothed time from sealing to closing without backfill.
   std::optional<Duration> baseline_;
   Duration baseline_deviation_{};

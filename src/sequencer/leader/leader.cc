@@ -171,12 +171,14 @@ std::optional<MonotonicTime> Leader::run_pending_work() {
       }
     }
     const MonotonicTime seal_time =
-        std::max(tail_.is_epoch_full()
+        std::max(tail_.is_epoch_full() || is_backfill_epoch_
                      ? now
                      : pacer_.get_seal_time(has_open_content() || has_rejoin_content(), now),
                  tail_.clock.get_min_seal_time());
     if (now < seal_time) {
       next_seal_time = seal_time;
+      if (const MonotonicTime time = get_backfill_time(); time > now && has_waiting_backfill())
+        next_seal_time = std::min(seal_time, time);
       break;
     }
     if (!seal_epoch(now)) break;
@@ -201,7 +203,7 @@ std::optional<MonotonicTime> Leader::run_pending_work() {
 
 void Leader::record_closed_epochs(MonotonicTime now) {
   pacer_.record_close(progress.get_closed_epoch(), now);
-  backfill_limiter_.record_close(progress.get_closed_epoch(), pacer_.get_interval(), now);
+  backfill_limiter_.record_close(progress.get_closed_epoch(), pacer_.get_min_interval(), now);
   recorded_closed_index_ = std::max(recorded_closed_index_, history.get_first_index());
   for (; recorded_closed_index_ < history.get_last_index(); ++recorded_closed_index_) {
     const EpochRecord& record = history.get_record(recorded_closed_index_ + 1);
@@ -365,9 +367,17 @@ bool Leader::seal_epoch(MonotonicTime now) {
   ByteWriter writer(payload);
   entry.encode(writer, get_log_version());
 
-  pacer_.record_seal(tail_.last_epoch, has_open_content(), now);
-  if (has_open_content())
-    backfill_limiter_.record_seal(tail_.last_epoch, has_waiting_backfill(), now);
+  if (is_backfill_epoch_) {
+    pacer_.record_extra_seal(tail_.last_epoch, now);
+  } else {
+    pacer_.record_seal(tail_.last_epoch, has_open_content(), now);
+  }
+  if (has_open_content()) {
+    backfill_limiter_.record_seal(tail_.last_epoch, has_waiting_backfill(), is_backfill_epoch_ || !kSep, now);
+    has_live_epoch_ = !is_backfill_epoch_;
+    backfill_time_ = now + pacer_.get_interval() / (has_live_epoch_ ? 4 : 1);
+  }
+  is_backfill_epoch_ = false;
   const raft::LogIndex index =
       raft.append_entry(raft::SharedBytes(std::move(payload)), std::move(tail_.open.voters));
   GRAPH_CHECK(tail_.sealed.empty() || tail_.sealed.back().index < index,

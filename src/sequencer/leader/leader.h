@@ -98,6 +98,8 @@ class Leader : private LeaderDependencies {
   void admit_batches(MonotonicTime now);
   void expire_requests(MonotonicTime now);
   bool has_waiting_backfill() const;
+  void admit_spare_backfill(MonotonicTime now);
+  MonotonicTime get_backfill_time() const;
   void admit_backfill(std::uint64_t byte_count, MonotonicTime now);
   // Adds about `byte_count` bytes of divided_batch_ to the open epoch, and returns their number.
   std::uint64_t add_backfill_part(std::uint64_t byte_count, MonotonicTime now);
@@ -127,6 +129,9 @@ class Leader : private LeaderDependencies {
   IdentityRecorder identities_;
   CommandReplyCache command_replies_;
 
+  bool is_backfill_epoch_ = false;
+  bool has_live_epoch_ = false;  // Since the last backfill epoch.
+  MonotonicTime backfill_time_;
   bool is_last_entry_loaded_ = false;
   // Holding a batch copies it and so does sealing. A large one gets an iteration for each.
   bool has_received_large_batch_ = false;

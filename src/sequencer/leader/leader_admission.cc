@@ -55,7 +55,21 @@ void Leader::admit_batches(MonotonicTime now) {
       add_backfill_part(BackfillLimiter::kUnlimitedBytes, now);
     add_request(*std::move(batch), now, has_request_outcomes);
   }
-  admit_backfill(backfill_limiter_.compute_spare_bytes(pacer_.get_interval(), now), now);
+  admit_spare_backfill(now);
+}
+
+MonotonicTime Leader::get_backfill_time() const {
+  if (has_live_epoch_) return tail_.sealed.empty() ? MonotonicTime() : backfill_time_;
+  return has_open_content() ? MonotonicTime::max() : backfill_time_;
+}
+
+void Leader::admit_spare_backfill(MonotonicTime now) {
+  const std::uint64_t byte_count = backfill_limiter_.compute_spare_bytes(pacer_.get_min_interval(), now);
+  if (!kSep || byte_count == BackfillLimiter::kUnlimitedBytes) return admit_backfill(byte_count, now);
+  if (now < get_backfill_time()) return;
+  const std::size_t batch_count = tail_.open.batches.size();
+  admit_backfill(byte_count, now);
+  is_backfill_epoch_ |= tail_.open.batches.size() > batch_count;
 }
 
 void Leader::expire_requests(MonotonicTime now) {

@@ -49,6 +49,12 @@ void EpochPacer::record_seal(Epoch epoch, bool has_content, MonotonicTime now) {
   unclosed_seals_.emplace_back(epoch, now);
 }
 
+void EpochPacer::record_extra_seal(Epoch epoch, MonotonicTime now) {
+  const std::optional<MonotonicTime> content_time = last_content_time_;
+  record_seal(epoch, true, now);
+  last_content_time_ = content_time;
+}
+
 void EpochPacer::record_close(Epoch closed_epoch, MonotonicTime now) {
   // Epochs that close together give one sample, so that one slow sync has little effect.
   std::optional<Duration> latency;
@@ -62,9 +68,12 @@ void EpochPacer::record_close(Epoch closed_epoch, MonotonicTime now) {
 }
 
 Duration EpochPacer::get_interval() const {
-  const Duration min_interval = std::chrono::milliseconds(settings_.min_epoch_interval_ms);
+  return std::clamp(close_latency_ / kEpochsInFlight, get_min_interval(), kMaxInterval);
+}
+
+Duration EpochPacer::get_min_interval() const {
   return std::min(kMaxInterval,
-                  std::max({min_interval, fan_out_interval_, close_latency_ / kEpochsInFlight}));
+                  std::max<Duration>(settings_.min_epoch_interval_ms * 1ms, fan_out_interval_));
 }
 
 bool EpochPacer::is_close_record_due(bool has_content, MonotonicTime now) const {

@@ -23,12 +23,16 @@ class EpochPacer {
 
   void set_topology(const Topology& topology);
   void record_seal(Epoch epoch, bool has_content, MonotonicTime now);
+  // For an extra epoch between two regular ones. It does not delay the next one.
+  void record_extra_seal(Epoch epoch, MonotonicTime now);
   void record_close(Epoch closed_epoch, MonotonicTime now);
   // Call after appending a close record.
   void mark_close_recorded() { has_unrecorded_close_ = false; }
 
   // Between two epochs with content.
   Duration get_interval() const;
+  // The interval while epochs close quickly.
+  Duration get_min_interval() const;
   // An empty epoch does not delay the next one with content. It is due at once while a close is
   // unrecorded, because acknowledgements wait for an entry that records the close.
   MonotonicTime get_seal_time(bool has_content, MonotonicTime now) const;
