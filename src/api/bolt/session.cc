@@ -52,6 +52,9 @@ auto Session::await_callback(Handler handler) {
 
 std::size_t Session::consume_input(std::string_view input) {
   const std::size_t input_size = input.size();
+  // Pipelined transactions then share one probe.
+  if (input_size > unconsumed_input_bytes_)
+    gateway_session_->set_input_time(services_.frontend.get_loop().get_time());
   if (state_ == State::kHandshake) negotiate_version(input);
   is_consuming_ = true;
   // The token may have been revoked while the client did not read.
@@ -87,6 +90,7 @@ std::size_t Session::consume_input(std::string_view input) {
     }
   }
   is_consuming_ = false;
+  unconsumed_input_bytes_ = input.size();
   return input_size - input.size();
 }
 

@@ -151,6 +151,7 @@ class Session : public std::enable_shared_from_this<Session> {
   std::string token_;
   MessageAssembler incoming_message_;
   std::size_t scanned_input_bytes_ = 0;  // Whole messages, none of which is RESET.
+  std::size_t unconsumed_input_bytes_ = 0;  // By the last call of consume_input.
   std::string outgoing_message_;
   std::optional<Transaction> transaction_;
   std::optional<Fetch> fetch_;

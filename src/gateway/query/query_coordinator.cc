@@ -130,6 +130,8 @@ void QueryCoordinator::begin_synchronization(Request& request, MonotonicTime now
   request.process_closed_epoch = view_.get_process_closed_epoch();
   request.synchronization_deadline = now;
   if (!request.is_ordered() || !request.session->needs_synchronization()) return;
+  const std::optional<MonotonicTime> input_time = request.session->get_input_time();
+  if (input_time && view_.is_synchronized_since(*input_time)) return;
   // Queries continue without a quorum, so a gateway that has long had no leader does not wait.
   const MonotonicTime deadline =
       std::min(now + request.options.timeout / kSynchronizationDivisor,

@@ -3,6 +3,7 @@
 
 #include <algorithm>
 #include <cstdint>
+#include <optional>
 
 #include "base/check.h"
 #include "base/ids.h"
@@ -24,6 +25,9 @@ class Session {
   // requests first learn the leader's closed epoch.
   void require_synchronization() { needs_synchronization_ = true; }
   bool needs_synchronization() const { return needs_synchronization_; }
+  // If set, the requests so far had been received by `time`, so any later probe covers them.
+  void set_input_time(MonotonicTime time) { input_time_ = time; }
+  std::optional<MonotonicTime> get_input_time() const { return input_time_; }
 
   void begin_request(Epoch epoch) {
     GRAPH_CHECK(epoch >= get_min_epoch(), "a session reads epoch {} after epoch {}", epoch,
@@ -72,6 +76,7 @@ class Session {
   std::uint64_t blocked_pass_ = 0;
   std::uint64_t last_request_id_ = 0;
   Duration last_timeout_{};
+  std::optional<MonotonicTime> input_time_;
   bool needs_synchronization_ = false;
   bool is_closed_ = false;
 };

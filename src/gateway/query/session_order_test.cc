@@ -122,6 +122,32 @@ TEST(SessionOrderTest, FirstQueriesOfOneIterationShareAProbe) {
   EXPECT_EQ(probe_count, 1);
 }
 
+TEST(SessionOrderTest, PipelinedTransactionsShareAProbe) {
+  FakeCluster cluster;
+  Gateway& gateway = cluster.start_gateway();
+  cluster.commit_schema({});
+  cluster.run_for(100ms);
+  const SessionPtr session = create_client_session();
+  const auto run_transaction = [&] {
+    session->require_synchronization();
+    Outcome<QueryResponse> outcome;
+    gateway.get_frontend().execute_queries({{{"RETURN 1"}}, {}, session},
+                                           outcome.make_callback(cluster));
+    return outcome.wait_for_result(cluster)->label.epoch;
+  };
+  session->set_input_time(gateway.get_loop().get_time());
+  const Epoch first_epoch = run_transaction();
+  cluster.is_feeding = false;
+  cluster.run_for(50ms);
+  cluster.simulator.scheduler.schedule_task(50ms, [&] { cluster.is_feeding = true; });
+  EXPECT_EQ(run_transaction(), first_epoch);
+
+  const Epoch closed_epoch = cluster.closed_epoch;
+  ASSERT_GT(closed_epoch, first_epoch);
+  session->set_input_time(gateway.get_loop().get_time());
+  EXPECT_GE(run_transaction(), closed_epoch);
+}
+
 TEST(SessionOrderTest, FirstQueryIsAnsweredWithoutALeader) {
   FakeCluster cluster;
   Gateway& gateway = cluster.start_gateway();
