@@ -15,6 +15,7 @@ struct Layout {
   std::int64_t work_budget;
   bool splits_hub;
   bool has_null_days;
+  int threshold_shift = 0;
 };
 
 // Account 0 receives one SENT edge from each account, and one PAID edge with a wide id, which is in
@@ -93,7 +94,8 @@ class ScanBoundsTest : public testing::TestWithParam<Layout> {
                      "props": {"at": "timestamp", "day": "int", "fee": "float", "batch": "int"}}}})",
       {.partition_count = GetParam().partition_count,
        .work_budget = GetParam().work_budget,
-       .retains_epochs = true}));
+       .retains_epochs = true,
+       .settings = {.threshold_shift = GetParam().threshold_shift}}));
   std::mt19937 random_{1};
   std::string events_;
   int event_count_ = 0;
@@ -103,7 +105,14 @@ INSTANTIATE_TEST_SUITE_P(Layouts, ScanBoundsTest,
                          testing::Values(Layout{1, 10'000, false, false}, Layout{3, 7, false, true},
                                          Layout{2, 500, true, true}));
 
-TEST_P(ScanBoundsTest, TieBoundsKeepTheAnswers) {
+// The last two layouts have small pages, so a cursor travels to the coordinator and back.
+class ScanBoundsAnswerTest : public ScanBoundsTest {};
+INSTANTIATE_TEST_SUITE_P(Layouts, ScanBoundsAnswerTest,
+                         testing::Values(Layout{1, 10'000, false, false},
+                                         Layout{3, 7, false, true, 10},
+                                         Layout{2, 500, true, true, 14}));
+
+TEST_P(ScanBoundsAnswerTest, TieBoundsKeepTheAnswers) {
   std::vector<std::string> texts;
   for (const char* match :
        {"<-[t:SENT]-(a)", "<-[t:PAID]-(a) WHERE t.day < 20", "<-[t]-(a) WHERE t.day = 7",
@@ -155,7 +164,7 @@ TEST_P(ScanBoundsTest, IncreasingValuesAreReadFromTheirBetterEnd) {
   EXPECT_LT(counters_.edge_count, 100);
 }
 
-TEST_P(ScanBoundsTest, PrefiltersKeepTheAnswers) {
+TEST_P(ScanBoundsAnswerTest, PrefiltersKeepTheAnswers) {
   std::vector<std::string> texts;
   for (const char* start : {"a.risk > 100 AND", "a.risk > 990 AND", ""}) {
     for (const char* predicate :
