@@ -1,6 +1,7 @@
 #include "graph/nodes/node_record.h"
 
 #include <fmt/core.h>
+#define XXH_INLINE_ALL  // A call into the shared library costs as much as the hash of a few bytes.
 #include <xxhash.h>
 
 #include <algorithm>

@@ -176,6 +176,8 @@ bool NodeTable::read_segment(Position& position, std::vector<Entry>& entries,
     records[count] = get_record(slot);
     count += slot != 0 ? 1 : 0;
   }
+  const std::uint64_t next_hash = (position.hash | ~std::uint64_t{0} >> segment.depth) + 1;
+  prefetch_bytes(&get_segment(next_hash), sizeof(Segment));
   count = selector(std::span(records).first(count));
   for (NodeRecord* record : std::span(records).first(count)) __builtin_prefetch(record);
   entries.reserve(count);
@@ -185,7 +187,7 @@ bool NodeTable::read_segment(Position& position, std::vector<Entry>& entries,
     if (record_position >= position) entries.push_back({record_position, record});
   }
   sort_entries(segment.depth, entries);
-  position = {(position.hash | ~std::uint64_t{0} >> segment.depth) + 1, 0};
+  position = {next_hash, 0};
   return position.hash != 0;
 }
 
