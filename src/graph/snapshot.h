@@ -13,6 +13,7 @@
 
 #include "base/ids.h"
 #include "base/time.h"
+#include "graph/memory/prefetch.h"
 #include "graph/scan.h"
 #include "model/catalog.h"
 
@@ -36,6 +37,9 @@ struct PrefetchKey {
   NodeKey node;
   const AdjacencyKey* list = nullptr;  // If set, its first edges are loaded too.
   bool has_filters = false;            // The list's scan has property filters.
+  // If set, it receives the range of those edges, which the caller prefetches shortly before the
+  // scan. The blocks of many keys exceed the misses that a CPU overlaps, so it would stall.
+  graph_internal::MemoryRange* postponed_edges = nullptr;
 };
 
 class NodeView {

@@ -9,6 +9,7 @@
 
 #include <fstream>
 
+inline unsigned experiment_flags;
 namespace epochgraph {
 namespace {
 
@@ -173,6 +174,7 @@ DescriptorWatcher* EpollEventLoop::find_watcher(int descriptor) const {
 void EpollEventLoop::run_iteration(MonotonicTime latest_wake_time) {
   ++iteration_count_;
   wait_for_events(latest_wake_time);
+  { static const unsigned on = atoi(getenv("ENABLED_EXPERIMENTS") ? getenv("ENABLED_EXPERIMENTS") : "0"), toggled = atoi(getenv("TOGGLED_EXPERIMENTS") ? getenv("TOGGLED_EXPERIMENTS") : "0"); const unsigned x = on | ((read_clock(CLOCK_MONOTONIC) / 100ms) % 2 ? toggled : 0); if (experiment_flags != x) experiment_flags = x; }
   run_posted_tasks();
   for (int index = 0; index < event_count_ && !failure_reason_; ++index) {
     if (DescriptorWatcher* watcher = find_watcher(events_[index].data.fd)) {

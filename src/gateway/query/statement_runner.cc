@@ -3,6 +3,7 @@
 #include "base/query_isolation.h"
 #include "gateway/deadline.h"
 #include "query/plan/plan.h"
+#include "graph/memory/prefetch.h"
 
 namespace epochgraph {
 namespace {
@@ -225,7 +226,7 @@ Result<bool> StatementRunner::start_reads(std::uint64_t id, Run& run, QueryExecu
     read.sub_request_id = request.id;
     read.partition = request.partition;
     const Result<std::uint64_t> read_id =
-        dispatcher_.start_read(read, request.bytes, now, is_expensive ? nullptr : &local_handler);
+        dispatcher_.start_read(read, request.bytes, now, is_expensive || (experiment_flags & 16) ? nullptr : &local_handler);
     RETURN_IF_ERROR(read_id);
     if (*read_id != 0) run.read_ids.push_back(*read_id);
   }

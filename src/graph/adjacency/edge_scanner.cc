@@ -332,7 +332,7 @@ bool EdgeScanner::scan_descending(EdgeTree tree, EdgeKey& position, WorkBudget& 
 bool EdgeScanner::scan_block(const EdgeBlock& block, const EdgeKey& end_key, EdgeKey& position,
                              WorkBudget& budget, EdgeVisitor visitor) {
   if (position >= end_) return true;
-  if (must_read_rows()) prefetch_bytes(&block, block.get_size());
+  if (!(experiment_flags & 4) && must_read_rows()) prefetch_bytes(&block, block.get_size());
   const std::size_t end_index = find_end_index(block);
   RowSelection selection(std::min(find_window_begin(block, position, filters_), end_index),
                          end_index);

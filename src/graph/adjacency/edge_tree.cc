@@ -56,6 +56,8 @@ BlockSearchResult find_block(EdgeTree tree, const EdgeKey& key) {
 
 BlockSearchResult find_block(EdgeTree tree, const EdgeKey& begin, const EdgeKey& end,
                              std::span<const CellFilter> filters) {
+  if (!tree.is_branch() && (experiment_flags & 4)) tree.prefetch_root();
+  if (!tree.is_branch() && (experiment_flags & 8)) return {tree.get_unverified_block()};
   if (!tree.is_branch()) return {tree.get_block()};
   const EdgeBranch& branch = *tree.get_branch();
   for (std::size_t index = branch.find_child(begin);; ++index) {

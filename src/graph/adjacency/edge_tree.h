@@ -57,7 +57,7 @@ class EdgeTree {
     return {get_address(), is_branch() ? kBranchBytes : std::min(bits_ >> kSizeShift, max_size)};
   }
   void prefetch_root(std::size_t max_size = kMaxPrefetchBytes) const {
-    prefetch_range(get_root_range(max_size));
+    prefetch_nta(get_root_range(max_size));
   }
 
   static constexpr std::size_t kBranchBytes = 80;

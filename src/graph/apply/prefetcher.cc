@@ -12,6 +12,13 @@ MemoryRange get_children_range(const EdgeBranch& branch) {
   return {branch.children.data(), branch.children.size() * sizeof(EdgeBranch::Child)};
 }
 
+void prefetch_first_edges(EdgeTree tree, const PrefetchKey& key) {
+  if (!(experiment_flags & 2)) return tree.prefetch_root(kMaxScanPrefetchBytes);
+  if (key.postponed_edges == nullptr || tree.is_branch()) return tree.prefetch_root();
+  *key.postponed_edges = tree.get_root_range();
+  tree.prefetch_root(1);  // Starts the page walk.
+}
+
 }  // namespace
 
 inline void TreeDescent::start_descent(EdgeTree tree, Access access, PrefetchBatch& batch) {
@@ -119,24 +126,25 @@ void prefetch_scans(std::span<const ScanTarget> targets) {
   for (const auto& [table, key] : targets) prefetch_range(table->get_slot_range(key->node));
   for (const auto& [table, key] : targets) prefetch_range(table->get_record_range(key->node));
 
-  absl::InlinedVector<std::pair<const EdgeBranch*, bool>, 16> branches;
+  absl::InlinedVector<std::pair<const EdgeBranch*, const PrefetchKey*>, 16> branches;
   for (const auto& [table, key] : targets) {
     const NodeRecord* record = key->list != nullptr ? table->find_record(key->node) : nullptr;
     const AdjacencyList* list = record != nullptr ? record->find_list(*key->list) : nullptr;
     if (list == nullptr) continue;
-    list->tree.prefetch_root(kMaxScanPrefetchBytes);
-    if (list->tree.is_branch()) branches.emplace_back(list->tree.get_branch(), key->has_filters);
+    prefetch_first_edges(list->tree, *key);
+    if (list->tree.is_branch()) branches.emplace_back(list->tree.get_branch(), key);
   }
-  for (const auto& [branch, has_filters] : branches) {
+  for (const auto& [branch, key] : branches) {
     prefetch_range(get_children_range(*branch));
-    if (!has_filters) continue;
+    if ((experiment_flags & 2) && branch->list_index != nullptr) prefetch_bytes(branch->list_index, sizeof(ListIndex));
+    if (!key->has_filters) continue;
     prefetch_bytes(branch->ranges.data(),
                    std::min(branch->ranges.size() * sizeof(CellRange), kMaxScanPrefetchBytes));
   }
   // A filter that skips blocks is most often a recent time window.
-  for (const auto& [branch, has_filters] : branches) {
-    (has_filters ? branch->children.back() : branch->children.front())
-        .tree.prefetch_root(kMaxScanPrefetchBytes);
+  for (const auto& [branch, key] : branches) {
+    prefetch_first_edges(
+        (key->has_filters ? branch->children.back() : branch->children.front()).tree, *key);
   }
 }
 

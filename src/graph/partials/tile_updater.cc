@@ -22,6 +22,19 @@ constexpr WorkBudget kEvaluationCost = 8;
 constexpr WorkBudget kPathCost = 20;
 constexpr std::size_t kPrefetchedAggregateBytes = 96;
 
+// Loads the top of a tree level by level, so that the cache misses of each level overlap.
+void prefetch_tiles(const TileNode& root) {
+  constexpr std::size_t kMaxNodeCount = 64;
+  absl::InlinedVector<const TileNode*, kMaxNodeCount> nodes{&root};
+  for (std::size_t index = 0; index < nodes.size(); ++index) {
+    const TileNode& node = *nodes[index];
+    if (node.aggregate) prefetch_bytes(node.aggregate.get(), kPrefetchedAggregateBytes);
+    if (nodes.size() + node.children.size() > kMaxNodeCount) continue;
+    prefetch_bytes(node.children.data(), node.children.size() * sizeof(TileNode));
+    for (const TileNode& child : node.children) nodes.push_back(&child);
+  }
+}
+
 class TileBlockVisitor final : public BlockVisitor {
  public:
   TileBlockVisitor(const FoldedScan& read, TileNode& tile) : read_(read), tile_(tile) {}
@@ -79,6 +92,7 @@ void TileUpdater::include_row(const EdgeRowView& row, TileNode& node) const {
 }
 
 bool TileUpdater::apply_changes(const RowChangeLog& log, WorkBudget& budget) {
+  if (experiment_flags & 32) prefetch_tiles(tile_set_.tree.get_root());
   const bool is_complete =
       tile_set_.tree.get_root().is_gap() ||
       log.visit_changes(tile_set_.next_change, tile_set_.epoch_end, [&](const RowChange& change) {

@@ -61,6 +61,7 @@ void GroupTable::find_or_add_groups(const ColumnBatch& batch, Frame& frame,
     return;
   }
 
+  if ((experiment_flags & 64) && get_group_count() == 0) reserve_rows(groups.size());
   std::array<std::uint64_t, ColumnBatch::kMaxRowCount> hashes;
   std::fill_n(hashes.begin(), groups.size(), 0);
   for (const Slot slot : std::span(slots_).first(key_count_)) {

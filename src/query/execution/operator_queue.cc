@@ -8,6 +8,9 @@
 namespace epochgraph {
 namespace {
 
+// The edges of a row are prefetched this many rows before its scan.
+constexpr std::size_t kEdgePrefetchDistance = 2;
+
 using ScanPosition = std::pair<PartitionId, OperatorCursor>;
 
 // A DegreeOperator counts too: its list is usually expanded next.
@@ -85,7 +88,8 @@ PartitionId OperatorQueue::get_next_partition() const {
 void OperatorQueue::dequeue_row(Frame& frame) {
   GRAPH_CHECK(dequeued_count_ < rows_.get_row_count(), "operator {} has no queued row",
               operator_index_);
-  if (prefetched_count_ > 0) --prefetched_count_;
+  if (prefetched_count_ > 0 && --prefetched_count_ >= kEdgePrefetchDistance)
+    prefetch_nta(std::exchange(postponed_edges_[prefetched_count_ - kEdgePrefetchDistance], {}));
   const Value position =
       source_ == kNoSlot ? take_first_row(frame) : rows_.take_last_row(slots_, frame);
   if (position.is_int()) {
@@ -126,6 +130,8 @@ void OperatorQueue::append_prefetch_keys(LocalPartitions& partitions, const Fram
     key.node = (is_global ? frame[source_] : row[column]).get_node_key();
     key.list = list;
     key.has_filters = has_filters;
+    if (offset > kEdgePrefetchDistance)
+      key.postponed_edges = &postponed_edges_[prefetched_count_ - offset];
   }
 }
 

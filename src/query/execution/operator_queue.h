@@ -1,6 +1,7 @@
 // The rows that wait for one operator, and that operator's progress with the active one.
 #pragma once
 
+#include <array>
 #include <cstdint>
 #include <span>
 #include <vector>
@@ -83,6 +84,8 @@ class OperatorQueue {
   std::span<const Slot> slots_;
   std::size_t dequeued_count_ = 0;  // Without a source, the rows leave in their order of arrival.
   std::size_t prefetched_count_ = 0;
+  // Of the prefetched rows, by the number of those that follow.
+  std::array<graph_internal::MemoryRange, kPrefetchCount> postponed_edges_;
   Progress progress_;
   // A row is its live values, then its partition as an integer, or its encoded partition and
   // cursor.
