@@ -254,6 +254,9 @@ class PaymentsWorkload {
   PaymentStream stream_;
 };
 
+void add_run_options(CLI::App& command, Arguments& arguments);
+
+// Performs one run for each line of options on standard input, without replaying the stream again.
 void follow_stream(Arguments& arguments) {
   const GraphShape shape = arguments.graph.make_shape();
   StreamOptions options = make_stream_options(arguments);
@@ -261,9 +264,16 @@ void follow_stream(Arguments& arguments) {
   PaymentStream stream(shape, arguments.graph, std::move(options));
   const QueryMix queries(shape, stream, PaymentChoice::kRecentlyConfirmed, arguments.template_name);
   const StreamFollower follower(stream, arguments.get_client_options(), arguments.requests.stream);
-  // It seeds the queries, which must differ between the drivers.
-  arguments.start_seq = std::random_device()();
-  run_sources(arguments, {.queries = &queries});
+  for (std::string line; std::getline(std::cin, line);) {
+    Arguments step_arguments = arguments;
+    CLI::App parser;
+    add_run_options(parser, step_arguments);
+    parser.parse(line);
+    // It seeds the queries, which must differ between the drivers.
+    step_arguments.start_seq = std::random_device()();
+    run_sources(step_arguments, {.queries = &queries});
+    print_line("finished");
+  }
 }
 
 void replay_files(const Arguments& arguments) {
