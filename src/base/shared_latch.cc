@@ -6,6 +6,8 @@
 
 #include "base/check.h"
 
+#include "base/probe.h"
+
 namespace epochgraph {
 namespace {
 
@@ -15,6 +17,8 @@ constexpr Duration kReaderSpinTimeout = 80us;
 constexpr Duration kReaderTryTimeout = 20us;
 // Enough for a spinning reader to enter. A sleeping one makes try_lock fail.
 constexpr Duration kReaderEntryTimeout = 5us;
+// After each drain timeout. Together about as long as a slow read.
+[[maybe_unused]] constexpr std::int64_t kSkippedAdmissionCount = 16;
 constexpr Duration kMaxDrainTimeout = 1s;
 // Longer than almost every read. A thread of a pool may wait for a millisecond after each sleep.
 constexpr Duration kWriterSpinTimeout = 300us;
@@ -57,6 +61,7 @@ void latch_internal::assign_slot_index() {
 
 bool SharedLatch::wait_for_writer(ReaderSlot& slot, LatchWait wait) {
   LatchCounts& counts = latch_internal::reader_thread.counts;
+  PROBE("r.spin");
   ++waiting_reader_count_;
   const auto is_unlocked = [this] { return !is_locked_.load(); };
   do {
@@ -66,12 +71,12 @@ bool SharedLatch::wait_for_writer(ReaderSlot& slot, LatchWait wait) {
         has_conflict_.load(std::memory_order_relaxed) ? Duration() : kReaderTryTimeout;
     if (!spin_until(is_unlocked, wait == LatchWait::kBrief ? brief_timeout : kReaderSpinTimeout)) {
       if (wait != LatchWait::kUnlimited) {
-        ++counts.conflict_count;
+        ++counts.conflict_count; PROBE_N("r.conflict",1);
         has_conflict_.store(true, std::memory_order_relaxed);
         --waiting_reader_count_;
         return false;
       }
-      ++counts.sleep_count;
+      ++counts.sleep_count; PROBE("r.sleep");
       std::unique_lock lock(sleep_mutex_);
       unlocked_.wait(lock, is_unlocked);
     }
@@ -82,6 +87,7 @@ bool SharedLatch::wait_for_writer(ReaderSlot& slot, LatchWait wait) {
 }
 
 bool SharedLatch::try_lock() {
+  PROBE("w.try_lock");
   const auto has_reader_left = [this] { return blocking_slot_->sequence != blocking_sequence_; };
   if (blocking_slot_ != nullptr && !has_reader_left()) return false;
   if (!spin_until([this] { return waiting_reader_count_ == 0; }, kReaderEntryTimeout)) return false;
@@ -94,6 +100,8 @@ bool SharedLatch::try_lock() {
     blocking_slot_ = &slot;
     blocking_sequence_ = sequence;
     if (spin_until(has_reader_left, drain_timeout_)) continue;
+    PROBE_N("w.drain_timeout",1);
+    skipped_admission_count_ = probe::knobs[2];
     drain_timeout_ = std::min(2 * drain_timeout_, kMaxDrainTimeout);
     unlock();
     return false;
@@ -108,7 +116,7 @@ void SharedLatch::lock() {
   GRAPH_CHECK(latch_internal::reader_thread.last_held == nullptr,
               "a thread waits for a write latch while it holds a read latch");
   if (spin_until([this] { return try_lock(); }, kWriterSpinTimeout)) return;
-  while (!try_lock()) std::this_thread::sleep_for(kLockRetryInterval);
+  while (!try_lock()) { PROBE("w.sleep"); std::this_thread::sleep_for(kLockRetryInterval); }
 }
 
 void SharedLatch::unlock() {

@@ -101,9 +101,10 @@ class SharedLatch {
   void lock();
   void unlock();
   // For the writer, wherever the data is consistent. If it holds the latch and readers wait, it
-  // lets them enter and then locks again.
+  // lets them enter and then locks again. After a slow reader, several calls do nothing, so that the
+  // writer does not wait for such a reader after every few records.
   void admit_readers() {
-    if (waiting_reader_count_.load(std::memory_order_relaxed) == 0 || !is_locked_) [[likely]]
+    if (!take_admission() || waiting_reader_count_.load(std::memory_order_relaxed) == 0) [[likely]]
       return;
     unlock();
     lock();
@@ -111,7 +112,7 @@ class SharedLatch {
   // Like admit_readers, for work of the writer that changes nothing that readers use.
   template <typename Work>
   void run_beside_readers(Work work) {
-    if (!is_locked_) return work();
+    if (!take_admission()) return work();
     unlock();
     const absl::Cleanup lock_again = [this] { lock(); };
     work();
@@ -127,6 +128,11 @@ class SharedLatch {
   using ReaderSlot = latch_internal::ReaderSlot;
   static constexpr Duration kInitialDrainTimeout = 40us;
 
+  bool take_admission() {
+    if (skipped_admission_count_ == 0) return is_locked_;
+    --skipped_admission_count_;
+    return false;
+  }
   bool acquire_shared(LatchWait wait) {
     using latch_internal::reader_thread;
     if (reader_thread.scope_count == 0) return true;
@@ -148,6 +154,7 @@ class SharedLatch {
   alignas(kCacheLineAlignment) std::atomic<std::uint32_t> waiting_reader_count_ = 0;
   std::atomic<bool> has_conflict_ = false;
   Duration drain_timeout_ = kInitialDrainTimeout;
+  std::int64_t skipped_admission_count_ = 0;  // Of the next ones.
   // The reader at which the last try_lock timed out, if it did.
   const ReaderSlot* blocking_slot_ = nullptr;
   std::uint64_t blocking_sequence_ = 0;

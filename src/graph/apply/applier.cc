@@ -4,6 +4,8 @@
 #include "model/edge_copy.h"
 #include "model/keyed_delete.h"
 
+#include "base/probe.h"
+
 namespace epochgraph::graph_internal {
 namespace {
 
@@ -106,6 +108,7 @@ std::size_t Applier::count_step_record_bytes(WorkBudget budget) const {
 
 bool Applier::apply_step(WorkBudget budget, SharedLatch* latch) {
   if (!next_) return true;
+  PROBE("w.apply_step");
   // The partitions of one thread share it, so that it stays in the cache.
   thread_local std::array<DecodedRecord, kGroupSize> group_storage;
   const std::span decoded_records(group_storage);
@@ -127,7 +130,7 @@ bool Applier::apply_step(WorkBudget budget, SharedLatch* latch) {
     apply_group(decoded_records.first(count), latch);
     applied_count += count;
   }
-  record_count_ += applied_count;
+  record_count_ += applied_count; PROBE_N("w.records",applied_count);
   if (!records_.is_at_end()) return false;
   if (applied_count > 0) store_.request_sweep();
   next_->end = store_.log.get_end();

@@ -6,6 +6,8 @@
 #include "graph/partials/list_partials.h"
 #include "graph/partials/step_lock.h"
 
+#include "base/probe.h"
+
 namespace epochgraph::graph_internal {
 namespace {
 
@@ -72,7 +74,8 @@ auto SlidingWindow::count_keys(const Request& request, WorkBudget& budget, std::
     return Outcome::kSuspended;
   }
   if (!lock) lock = lock_or_end_step(mutex_, budget);
-  if (!lock) return Outcome::kSuspended;
+  if (!lock) { PROBE_N("window.blocked",1); return Outcome::kSuspended; }
+ PROBE("window.held");
   const DistinctRead& read = request.read;
   if (is_abandoned()) return Outcome::kFailed;
   ListPartials& partials = find_partials(read);
@@ -195,6 +198,7 @@ auto SlidingWindow::replay_changes(const DistinctRead& read, WorkBudget& budget)
   ListPartials& partials = find_partials(read);
   std::unique_lock lock = lock_or_end_step(partials.mutex, budget);
   if (!lock) return Outcome::kSuspended;
+  PROBE("window.replay"); if (current_->epoch > read.state.epoch) PROBE_N("window.back",1);
   const auto [begin, end] = std::minmax(current_->end, read.state.end);
   // Another reader may have trimmed the log since count_keys tested it.
   if (!has_changes_from(read, partials, begin)) return Outcome::kFailed;

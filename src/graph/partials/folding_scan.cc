@@ -8,6 +8,8 @@
 #include "graph/partials/step_lock.h"
 #include "graph/partials/tile_reader.h"
 
+#include "base/probe.h"
+
 namespace epochgraph::graph_internal {
 namespace {
 
@@ -114,7 +116,8 @@ class FoldingScan {
       return step;
     }
     if (!lock) lock = lock_or_end_step(partials_.mutex, budget);
-    if (!lock) return step;
+    if (!lock) { PROBE_N("tile.blocked",1); return step; }
+ PROBE("tile.held");
     const absl::Cleanup update_byte_count = [&] { cache.update_byte_count(partials_); };
     partials_.record_read(read_.store, read_.list);
     const bool has_spare_memory = cache.has_spare_memory(read_.store);
@@ -223,6 +226,7 @@ std::optional<bool> scan_tiles(FoldingScan& folding_scan, const EdgeScanner& sca
     block_folder.add_aggregate(std::move(step->aggregate));
     position = step->end_key;
     if (position == step->scan_end) continue;
+    PROBE("tile.ends");
     EdgeScanner tile_scanner = scanner;
     tile_scanner.set_key_limit(step->scan_end);
     if (!tile_scanner.scan_tree(tree, position, budget, visitor)) return false;
@@ -279,6 +283,7 @@ bool scan_with_folder(const Store& store, const EpochState& state, const NodeRec
                       const AdjacencyList& list, const EdgeScan& scan, bool is_resumed,
                       EdgeKey& position, WorkBudget& budget, EdgeVisitor visitor,
                       BlockVisitor* block_visitor) {
+  PROBE("fold");
   FoldedScan read{store, state, record, list, scan};
   BlockFolder block_folder(*scan.folder, *state.catalog, block_visitor);
   const bool is_done = fold_list(read, block_folder, is_resumed, position, budget, visitor);

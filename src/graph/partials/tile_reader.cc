@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <numeric>
 
+#include "base/probe.h"
+
 namespace epochgraph::graph_internal {
 namespace {
 
@@ -10,6 +12,10 @@ namespace {
 constexpr std::size_t kMaxCorrectionCount = 4096;
 // Fewer changes are reverted about as fast as a version is stored and loaded.
 constexpr std::size_t kMinVersionChangeCount = 32;
+// A step moves a version by fewer changes than this, in about 0.15 ms.
+constexpr std::size_t kMaxVersionChangeCount = 1024;
+// A range that ends where the budget does has no version, so the usual merges get at least this.
+constexpr WorkBudget kMinVersionMergeWork = 2000;
 constexpr WorkBudget kMergeCost = 8;
 
 }  // namespace
@@ -19,7 +25,7 @@ TileReader::Step TileReader::read_tiles(const EdgeKey& begin_key, bool has_spare
   const bool has_few_changes = partials_.log.visit_changes(
       {read_.state.end}, tile_set_.epoch_end,
       [&](const RowChange&) { return ++change_count < kMinVersionChangeCount; });
-  if (has_few_changes || !try_read_version(begin_key, has_spare_memory))
+  if (probe::knobs[1] || has_few_changes || !try_read_version(begin_key, has_spare_memory))
     read_corrected_tiles(begin_key, has_spare_memory);
   budget_ += correction_budget_;
   return std::move(step_);
@@ -28,24 +34,34 @@ TileReader::Step TileReader::read_tiles(const EdgeKey& begin_key, bool has_spare
 bool TileReader::try_read_version(const EdgeKey& begin_key, bool has_spare_memory) {
   UniformRange& range = uniform_range_.emplace(UniformRange{begin_key, {}});
   step_ = {nullptr, begin_key};
+  const WorkBudget extra_budget = std::max<WorkBudget>(kMinVersionMergeWork - budget_, 0);
+  budget_ += extra_budget;
   merge_tiles(has_spare_memory);
+  budget_ -= extra_budget;
   if (step_.end_key == range.begin_key) return true;
   const UndoPosition source = load_nearest_version();
-  // Each read moves the version of a distant epoch by a part of the distance.
+  const bool miss = source == tile_set_.epoch_end, out = find_overlap(range.ranges) == Overlap::kOutside;
+  probe::Timer timer{!miss ? PROBE_C("tile.v.hit") : budget_ <= 0 ? PROBE_C("tile.v.miss_budget") : out ? PROBE_C("tile.v.miss_out") : step_.end_key == kMaxEdgeKey ? PROBE_C("tile.v.miss_to_end") : PROBE_C("tile.v.miss_in")};
+  // Each step moves the version of a distant epoch by a part of the distance.
   UndoPosition target = read_.state.end;
   std::size_t change_count = 0;
-  while ((change_count = collect_changes(range.begin_key, source, target, kMaxCorrectionCount)) ==
-         kMaxCorrectionCount) {
+  while ((change_count = collect_changes(range.begin_key, source, target, kMaxVersionChangeCount)) ==
+         kMaxVersionChangeCount) {
     corrections_.clear();
     target = std::midpoint(source, target);
   }
-  if (apply_corrections()) return false;
-  if (has_spare_memory && change_count >= kMinVersionChangeCount &&
-      find_overlap(range.ranges) != Overlap::kPartial) {
-    tile_set_.versions.add_version({range.begin_key, step_.end_key, target},
-                                   {copy_aggregate(step_.aggregate.get()), range.ranges});
+  if (apply_corrections()) { PROBE_N("tile.v.failed",1); return false; }
+ if (find_overlap(range.ranges) == Overlap::kPartial) PROBE_N("tile.v.partial",1);
+  const bool has_arrived = target == read_.state.end;
+  const bool is_stored =
+      has_spare_memory && (has_arrived ? change_count >= kMinVersionChangeCount : target != source) &&
+      find_overlap(range.ranges) != Overlap::kPartial &&
+      tile_set_.versions.try_add_version({range.begin_key, step_.end_key, target},
+                                         {copy_aggregate(step_.aggregate.get()), range.ranges});
+  if (!has_arrived) {
+    step_ = {nullptr, range.begin_key, range.begin_key};
+    return is_stored;
   }
-  if (target != read_.state.end) return false;
   corrections_.clear();
   collect_exclusions(range.begin_key);
   return !apply_corrections();
@@ -84,6 +100,7 @@ std::unique_ptr<EdgeAggregate> TileReader::copy_aggregate(const EdgeAggregate* a
 }
 
 void TileReader::read_corrected_tiles(const EdgeKey& begin_key, bool may_build_tiles) {
+  probe::Timer timer{uniform_range_ ? PROBE_C("tile.v.fallback") : PROBE_C("tile.v.plain")};
   uniform_range_.reset();
   corrections_.clear();
   for (int attempt = 0;; ++attempt) {
@@ -219,6 +236,7 @@ void TileReader::limit_corrections(std::size_t count) {
 }
 
 std::optional<EdgeKey> TileReader::apply_corrections() {
+  PROBE("tile.corrections"); PROBE_N("tile.correction_rows",corrections_.size());
   EdgeRow row;
   const auto is_in_window = [&](const CellFilter& window) {
     return window.accepts_cell(get_row_cell(row, window.column));

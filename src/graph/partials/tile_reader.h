@@ -28,7 +28,7 @@ class TileReader {
         folder_(*read.scan.folder),
         budget_(budget) {}
 
-  // Step::scan_end is above `begin_key`.
+  // Step::scan_end is above `begin_key`, unless the call has only moved a version toward the epoch.
   Step read_tiles(const EdgeKey& begin_key, bool has_spare_memory);
 
  private:

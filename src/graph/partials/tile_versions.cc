@@ -5,6 +5,8 @@ namespace {
 
 // Hundreds of versions with small aggregates: one for each epoch that is still being read.
 constexpr std::size_t kMaxBytes = 256 << 10;
+// Concurrent reads must not remove each other's versions before their next steps.
+constexpr std::size_t kMaxVersionBytes = kMaxBytes / 16;
 
 std::size_t measure_version(const TileVersion& version) {
   return 2 * sizeof(TileVersions::Entry) +
@@ -23,7 +25,8 @@ auto TileVersions::find_neighbors(const TileVersionId& id) const -> std::array<c
           next != versions_.end() ? select_entry(*next) : nullptr};
 }
 
-void TileVersions::add_version(const TileVersionId& id, TileVersion version) {
+bool TileVersions::try_add_version(const TileVersionId& id, TileVersion version) {
+  if (measure_version(version) > kMaxVersionBytes) return false;
   const auto [entry, is_new] = versions_.try_emplace(id);
   if (is_new) {
     ids_.push_back(id);
@@ -33,6 +36,7 @@ void TileVersions::add_version(const TileVersionId& id, TileVersion version) {
   entry->second = std::move(version);
   byte_count_ += measure_version(entry->second);
   while (byte_count_ > kMaxBytes) remove_first_version();
+  return true;
 }
 
 void TileVersions::trim_versions(UndoPosition position) {

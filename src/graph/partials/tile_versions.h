@@ -30,10 +30,10 @@ class TileVersions {
   using Entry = std::pair<const TileVersionId, TileVersion>;
 
   // The versions of the key range of `id` that are next before and after its position, or null.
-  // Valid until the next add_version.
+  // Valid until the next non-const call.
   std::array<const Entry*, 2> find_neighbors(const TileVersionId& id) const;
-  // Removes the first added versions while a limit is exceeded.
-  void add_version(const TileVersionId& id, TileVersion version);
+  // Returns false if `version` is too large. It may remove the first added versions.
+  bool try_add_version(const TileVersionId& id, TileVersion version);
   // Removes the first added versions while they precede `position`.
   void trim_versions(UndoPosition position);
   std::size_t get_byte_count() const { return byte_count_; }

@@ -1,5 +1,6 @@
 #include "storage/log/apply_pipeline.h"
 
+#include "base/probe.h"
 namespace epochgraph::storage {
 namespace {
 
@@ -96,7 +97,9 @@ bool ApplyPipeline::try_charge_step(const Partition& partition) {
 
 ApplyPipeline::StepResult ApplyPipeline::run_step(EpochApplication& application) {
   Replica& replica = application.get_replica();
+  const auto t0 = __rdtsc();
   const PartitionLock partition = replica.lock_partition();
+  probe::add(PROBE_C("w.writer_mutex"), __rdtsc() - t0);
   const EpochApplication::Step step = application.get_next_step();
   if (application.allocates_memory(step) && !try_charge_step(*partition))
     return StepResult::kBlocked;

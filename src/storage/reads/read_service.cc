@@ -9,6 +9,7 @@
 #include "base/query_isolation.h"
 #include "query/execution/execution_context.h"
 
+#include "base/probe.h"
 namespace epochgraph::storage {
 namespace {
 
@@ -71,7 +72,9 @@ AcceptedRead ReadService::accept_read(ServerId sender, const ReadRequest& reques
   ++metrics_.read_count;
   const MonotonicTime now = context_.loop.get_time();
   if (request.priority == ReadPriority::kInteractive) scheduler_.record_interactive_read(now);
-  return {sender, request, now + std::clamp(request.timeout, 0us, kMaxTimeout)};
+  AcceptedRead read{sender, request, now + std::clamp(request.timeout, 0us, kMaxTimeout)};
+  if (const int k = probe::knobs[0]) read.request.epoch = request.epoch - context_.loop.generate_random() % k;
+  return read;
 }
 
 void ReadService::admit_single_read(const AcceptedRead& read) {
@@ -348,7 +351,7 @@ void ReadService::retry_held_reads() {
 }
 
 void ReadService::suspend_read(LatchWaitQueue::Entry entry) {
-  ++metrics_.suspended_read_count;
+  ++metrics_.suspended_read_count; PROBE_N("suspended",1);
   if (latch_waits_.try_add_entry(entry)) return;
   if (auto* execution = std::get_if<ExecutionPtr>(&entry))
     return finish_execution(std::move(*execution), ReadStatus::kOverloaded);
