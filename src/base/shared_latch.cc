@@ -6,6 +6,8 @@
 
 #include "base/check.h"
 
+#include "base/probe.h"
+
 namespace epochgraph {
 namespace {
 
@@ -55,6 +57,7 @@ void latch_internal::assign_slot_index() {
 
 bool SharedLatch::wait_for_writer(ReaderSlot& slot, bool may_sleep) {
   LatchCounts& counts = latch_internal::reader_thread.counts;
+  PROBE("r.spin");
   ++waiting_reader_count_;
   const auto is_unlocked = [this] { return !is_locked_.load(); };
   do {
@@ -64,12 +67,12 @@ bool SharedLatch::wait_for_writer(ReaderSlot& slot, bool may_sleep) {
         has_conflict_.load(std::memory_order_relaxed) ? Duration() : kReaderTryTimeout;
     if (!spin_until(is_unlocked, may_sleep ? kReaderSpinTimeout : try_timeout)) {
       if (!may_sleep) {
-        ++counts.conflict_count;
+        ++counts.conflict_count; PROBE_N("r.conflict",1);
         has_conflict_.store(true, std::memory_order_relaxed);
         --waiting_reader_count_;
         return false;
       }
-      ++counts.sleep_count;
+      ++counts.sleep_count; PROBE("r.sleep");
       std::unique_lock lock(sleep_mutex_);
       unlocked_.wait(lock, is_unlocked);
     }
@@ -80,6 +83,7 @@ bool SharedLatch::wait_for_writer(ReaderSlot& slot, bool may_sleep) {
 }
 
 bool SharedLatch::try_lock() {
+  PROBE("w.try_lock"); const auto t0 = __rdtsc();
   const auto has_reader_left = [this] { return blocking_slot_->sequence != blocking_sequence_; };
   if (blocking_slot_ != nullptr && !has_reader_left()) return false;
   if (!spin_until([this] { return waiting_reader_count_ == 0; }, kReaderEntryTimeout)) return false;
@@ -92,19 +96,24 @@ bool SharedLatch::try_lock() {
     blocking_slot_ = &slot;
     blocking_sequence_ = sequence;
     if (spin_until(has_reader_left, drain_timeout_)) continue;
+    PROBE_N("w.drain_timeout",1);
     drain_timeout_ = std::min(2 * drain_timeout_, kMaxDrainTimeout);
     unlock();
     return false;
   }
   blocking_slot_ = nullptr;
-  drain_timeout_ = kInitialDrainTimeout;
+  drain_timeout_ = probe::knobs[5] ? 1us * probe::knobs[5].load() : kInitialDrainTimeout;
+ probe::lock_time = __rdtsc(); probe::lock_wait = probe::lock_time - t0;
   return true;
 }
 
 void SharedLatch::lock() {
   GRAPH_CHECK(latch_internal::reader_thread.last_held == nullptr,
               "a thread waits for a write latch while it holds a read latch");
-  while (!try_lock()) std::this_thread::sleep_for(kLockRetryInterval);
+  const auto t0 = __rdtsc();
+ if (!spin_until([this] { return try_lock(); }, 1us * probe::knobs[6].load()))
+  while (!try_lock()) { PROBE("w.sleep"); std::this_thread::sleep_for(kLockRetryInterval); }
+ probe::lock_wait = __rdtsc() - t0;
 }
 
 void SharedLatch::unlock() {

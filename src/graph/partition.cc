@@ -4,6 +4,8 @@
 
 #include "graph/partition_components.h"
 
+#include "base/probe.h"
+
 namespace epochgraph {
 
 using namespace graph_internal;
@@ -84,7 +86,7 @@ Snapshot Partition::get_latest_snapshot() const {
   return {components_->store, components_->store.epochs.back()};
 }
 
-void Partition::advance_horizon(Epoch epoch) {
+void Partition::advance_horizon(Epoch epoch) {PROBE("w.horizon");
   Store& store = components_->store;
   while (store.epochs.size() > 1 && store.epochs.front().epoch < epoch) store.epochs.pop_front();
   store.log.advance_start(store.epochs.front().end);
@@ -104,7 +106,7 @@ bool Partition::has_maintenance_work(const MaintenanceLimits& limits) const {
 void Partition::run_maintenance_step(WorkBudget budget, const MaintenanceLimits& limits) {
   auto& [store, applier, builder, compactor, schema_purger, sweeper, verifier, load_sampler] =
       *components_;
-  budget = std::max<WorkBudget>(budget, 1);
+  PROBE("w.maintenance");budget = std::max<WorkBudget>(budget, 1);
   store.free_expired_versions(budget);
   store.erase_expired_index_entries(budget);
   if (limits.spare_bytes == 0) {

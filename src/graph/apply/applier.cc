@@ -4,6 +4,8 @@
 #include "model/edge_copy.h"
 #include "model/keyed_delete.h"
 
+#include "base/probe.h"
+
 namespace epochgraph::graph_internal {
 namespace {
 
@@ -33,6 +35,7 @@ void add_range_tombstones(Store& store, const Catalog& previous, TimestampMs tim
 }
 
 void admit_readers(SharedLatch* latch) {
+  if (probe::knobs[2] == 2 || (probe::knobs[2] == 1 && __rdtsc() - probe::lock_time < probe::lock_wait)) return;
   if (latch != nullptr) latch->admit_readers();
 }
 
@@ -110,6 +113,7 @@ std::size_t Applier::count_step_record_bytes(WorkBudget budget) const {
 
 bool Applier::apply_step(WorkBudget budget, SharedLatch* latch) {
   if (!next_) return true;
+  PROBE("w.apply_step");
   // The partitions of one thread share it, so that it stays in the cache.
   thread_local std::array<DecodedRecord, kGroupSize> group_storage;
   const std::span decoded_records(group_storage);
@@ -120,15 +124,16 @@ bool Applier::apply_step(WorkBudget budget, SharedLatch* latch) {
   std::size_t applied_count = 0;
   PrefetchBatch batch;
   while (budget_ > 0 && !records_.is_at_end()) {
-    std::size_t count = 0;
+    const bool outside = probe::knobs[4] && latch && probe::lock_time; if (outside) latch->unlock();
+ const auto t0 = __rdtsc();   std::size_t count = 0;
     while (count < kGroupSize && budget_ > 0 && !records_.is_at_end())
       decode_next_record(decoded_records[count++], batch);
     prefetch_group(decoded_records.first(count), batch);
-    admit_readers(latch);
+    probe::add(PROBE_C("w.prefetch"), __rdtsc() - t0); if (outside) latch->lock(); else admit_readers(latch);
     apply_group(decoded_records.first(count), latch);
     applied_count += count;
   }
-  record_count_ += applied_count;
+  record_count_ += applied_count; PROBE_N("w.records",applied_count);
   if (!records_.is_at_end()) return false;
   if (applied_count > 0) store_.request_sweep();
   next_->end = store_.log.get_end();

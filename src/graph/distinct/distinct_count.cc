@@ -4,6 +4,8 @@
 #include "graph/adjacency/window_neighbors.h"
 #include "graph/distinct/sliding_window.h"
 
+#include "base/probe.h"
+
 namespace epochgraph {
 
 using namespace graph_internal;
@@ -67,6 +69,7 @@ class CountStep {
       if (count_.is_done() || (window && window->is_built() && count_.phase == kSliding)) return;
     }
     const WorkBudget initial_budget = budget_;
+    PROBE("distinct.repeat_index");
     const std::optional<std::uint64_t> result =
         count_window_neighbors(read_.store, read_.state, read_.record, read_.scan, read_.list.tree,
                                count_.excluded_rows, budget_);
@@ -132,7 +135,7 @@ class CountStep {
   }
 
   void scan_rows() {
-    DistinctCounter& counter = count_.counter;
+    PROBE("distinct.scan");DistinctCounter& counter = count_.counter;
     const WorkBudget initial_budget = budget_;
     const std::size_t initial_count = counter.get_stored_count();
     do {
@@ -167,7 +170,7 @@ class CountStep {
 
 void Snapshot::advance_distinct_count(const EdgeScan& scan, const DistinctOptions& options,
                                       DistinctCount& count, WorkBudget& budget) const {
-  charge_work(budget, kLookupCost);
+  PROBE("distinct");charge_work(budget, kLookupCost);
   const NodeRecord* record = find_edge_record(scan);
   const AdjacencyList* list = record != nullptr ? record->find_list(scan.list) : nullptr;
   if (list == nullptr) {

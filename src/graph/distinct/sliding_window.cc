@@ -1,9 +1,12 @@
 #include "graph/distinct/sliding_window.h"
 
 #include <algorithm>
+#include "base/spin_wait.h"
 
 #include "base/query_isolation.h"
 #include "graph/partials/list_partials.h"
+
+#include "base/probe.h"
 
 namespace epochgraph::graph_internal {
 namespace {
@@ -66,7 +69,9 @@ auto SlidingWindow::count_keys(const Request& request, WorkBudget& budget, std::
     budget = std::min<WorkBudget>(budget, 0);
     return Outcome::kSuspended;
   }
-  if (!lock) lock.lock();
+  if (!lock && probe::knobs[3] && !spin_until([&] { return lock.try_lock(); }, 1us * probe::knobs[3].load())) { ++probe::blocked_count; budget = std::min<WorkBudget>(budget, 0); return Outcome::kSuspended; }
+  if (!lock) { PROBE("window.mutex_wait"); lock.lock(); }
+ PROBE("window.held");
   const DistinctRead& read = request.read;
   if (is_abandoned()) return Outcome::kFailed;
   retain_changes(read);
@@ -183,6 +188,7 @@ bool SlidingWindow::run_pending_scans(const DistinctRead& read, WorkBudget& budg
 
 auto SlidingWindow::replay_changes(const DistinctRead& read, WorkBudget& budget) -> Outcome {
   ListPartials& partials = find_partials(read);
+  PROBE("window.replay"); if (current_->epoch > read.state.epoch) PROBE_N("window.back",1);
   std::unique_lock lock(partials.mutex);
   const auto [begin, end] = std::minmax(current_->end, read.state.end);
   // Each call makes progress, whatever the caller has spent already.

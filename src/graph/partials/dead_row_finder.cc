@@ -4,6 +4,8 @@
 
 #include "graph/store.h"
 
+#include "base/probe.h"
+
 namespace epochgraph::graph_internal {
 namespace {
 
@@ -30,6 +32,7 @@ struct DeadRowFinder::Search {
 
 bool DeadRowFinder::find_dead_rows(const Store& store, const ListId& list_id, EdgeTree tree,
                                    UndoPosition end, RowChangeLog& log, WorkBudget& budget) {
+  PROBE("dead_rows");
   const ListIndex* index = ListIndex::find_index(tree);
   const NeighborState* neighbors = index != nullptr ? index->get_neighbor_state() : nullptr;
   searched_end_ =

@@ -3,9 +3,12 @@
 #include <absl/cleanup/cleanup.h>
 
 #include <algorithm>
+#include "base/spin_wait.h"
 
 #include "graph/partials/block_folder.h"
 #include "graph/partials/tile_reader.h"
+
+#include "base/probe.h"
 
 namespace epochgraph::graph_internal {
 namespace {
@@ -112,7 +115,10 @@ class FoldingScan {
       budget = std::min<WorkBudget>(budget, 0);
       return step;
     }
-    if (!lock) lock.lock();
+    if (!lock && probe::knobs[3]) { PROBE("tile.spin");
+      if (!spin_until([&] { return lock.try_lock(); }, 1us * probe::knobs[3].load())) { ++probe::blocked_count; PROBE_N("tile.blocked", 1); budget = std::min<WorkBudget>(budget, 0); return step; } }
+    if (!lock) { PROBE("tile.mutex_wait"); lock.lock(); }
+ PROBE("tile.held");
     const absl::Cleanup update_byte_count = [&] { cache.update_byte_count(partials_); };
     partials_.record_read(read_.store, read_.list);
     const bool has_spare_memory = cache.has_spare_memory(read_.store);
@@ -221,6 +227,7 @@ std::optional<bool> scan_tiles(FoldingScan& folding_scan, const EdgeScanner& sca
     block_folder.add_aggregate(std::move(step->aggregate));
     position = step->end_key;
     if (position == step->scan_end) continue;
+    PROBE("tile.ends");
     EdgeScanner tile_scanner = scanner;
     tile_scanner.set_key_limit(step->scan_end);
     if (!tile_scanner.scan_tree(tree, position, budget, visitor)) return false;
@@ -276,6 +283,7 @@ bool scan_with_folder(const Store& store, const EpochState& state, const NodeRec
                       const AdjacencyList& list, const EdgeScan& scan, bool is_resumed,
                       EdgeKey& position, WorkBudget& budget, EdgeVisitor visitor,
                       BlockVisitor* block_visitor) {
+  PROBE("fold");
   FoldedScan read{store, state, record, list, scan};
   BlockFolder block_folder(*scan.folder, *state.catalog, block_visitor);
   const bool is_done = fold_list(read, block_folder, is_resumed, position, budget, visitor);

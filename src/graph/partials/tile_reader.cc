@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "base/probe.h"
+
 namespace epochgraph::graph_internal {
 namespace {
 
@@ -122,6 +124,7 @@ void TileReader::limit_corrections(std::size_t count) {
 }
 
 std::optional<EdgeKey> TileReader::apply_corrections() {
+  PROBE("tile.corrections"); PROBE_N("tile.correction_rows",corrections_.size());
   EdgeRow row;
   const auto is_in_window = [&](const CellFilter& window) {
     return window.accepts_cell(get_row_cell(row, window.column));

@@ -4,6 +4,8 @@
 
 #include "graph/adjacency/edge_rows.h"
 
+#include "base/probe.h"
+
 namespace epochgraph::graph_internal {
 namespace {
 
@@ -79,6 +81,7 @@ void TileUpdater::include_row(const EdgeRowView& row, TileNode& node) const {
 }
 
 bool TileUpdater::apply_changes(const RowChangeLog& log, WorkBudget& budget) {
+  PROBE("tile.apply");
   const bool is_complete =
       tile_set_.tree.get_root().is_gap() ||
       log.visit_changes(tile_set_.next_change, tile_set_.epoch_end, [&](const RowChange& change) {
@@ -94,7 +97,7 @@ bool TileUpdater::apply_changes(const RowChangeLog& log, WorkBudget& budget) {
 }
 
 void TileUpdater::apply_change(const RowChange& change, WorkBudget& budget) {
-  charge_work(budget, kPathCost);
+  PROBE_N("tile.changes",1);charge_work(budget, kPathCost);
   tile_set_.warming_schedule.count_change();
   const TileTree::Path path = tile_set_.tree.find_path(change.id.key);
   TileNode& tile = path.get_leaf();
@@ -139,6 +142,7 @@ bool TileUpdater::update_aggregates(const TileTree::Path& path, const RowChange&
 }
 
 void TileUpdater::build_tile(const EdgeKey& begin_key, const EdgeKey& gap_end, WorkBudget& budget) {
+  PROBE("tile.build");
   TileNode tile{.begin_key = begin_key, .aggregate = folder_.create_aggregate()};
   WorkBudget remaining_work = kMaxBuildWork;
   const auto add_edge = [&](const EdgeView& edge) {

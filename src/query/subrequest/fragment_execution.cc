@@ -13,6 +13,8 @@
 #include "query/subrequest/local_subqueries.h"
 #include "query/subrequest/output_collector.h"
 
+#include "base/probe.h"
+
 namespace epochgraph {
 namespace {
 
@@ -67,7 +69,7 @@ class FragmentExecution::Implementation final : public PipelineHost {
 
   void begin_run(WorkBudget work_budget, bool shares_prefetching) {
     slice_budget_ = remaining_budget_ = std::max<WorkBudget>(work_budget, 1);
-    partitions_.begin_slice();
+    partitions_.begin_slice(); is_mutex_blocked_ = false;
     pipeline_.get_scheduler().share_prefetching(shares_prefetching);
   }
 
@@ -78,7 +80,9 @@ class FragmentExecution::Implementation final : public PipelineHost {
       const WorkBudget step_budget = std::min(remaining_budget_, kPageCheckInterval);
       context_.begin_slice(step_budget);
       const std::uint64_t warming_request_count = thread_warming_request_count;
+      const auto blocked = probe::blocked_count;
       run_guarded([&] { run_step(); });
+      is_mutex_blocked_ = blocked != probe::blocked_count;
       requests_warming_ |= thread_warming_request_count != warming_request_count;
       remaining_budget_ -= step_budget - context_.budget;
       if (!is_done_ && pipeline_.get_scheduler().is_stalled()) return true;
@@ -113,7 +117,8 @@ class FragmentExecution::Implementation final : public PipelineHost {
   }
 
   bool is_done() const { return is_done_; }
-  bool is_blocked() const { return !is_done_ && partitions_.is_blocked(); }
+  bool is_blocked() const { return !is_done_ && (is_mutex_blocked_ || partitions_.is_blocked()); }
+ bool is_mutex_blocked_ = false;
   // False after an exception that may have left the state inconsistent.
   bool is_reusable() const { return is_reusable_; }
   WorkBudget get_slice_work() const { return slice_budget_ - remaining_budget_; }

@@ -1,10 +1,12 @@
 #include "storage/log/apply_pipeline.h"
 
+#include "base/probe.h"
+
 namespace epochgraph::storage {
 namespace {
 
 // About 40 records. The main loop and the replica's background work wait for one step.
-constexpr WorkBudget kStepBudget = 2'000;
+#define kStepBudget (probe::knobs[7] ? WorkBudget{probe::knobs[7]} : WorkBudget{2000})
 constexpr WorkBudget kStepCost = 50;
 
 }  // namespace
@@ -53,14 +55,23 @@ bool ApplyPipeline::finish_task(ApplyTask& task) {
 bool ApplyPipeline::run_tasks(WorkBudget budget, absl::FunctionRef<void()> on_epoch_applied) {
   // Those that wait for readers or for memory. They are tried again after the next other task.
   std::vector<ApplyTask*> unfinished_tasks;
+  PROBE("w.run"); const bool on_thread = budget > 5000; int idle = 0;
   while (budget > 0) {
     ApplyTask* const task = take_task();
-    if (task == nullptr) break;
+    if (task == nullptr) {
+      if (unfinished_tasks.empty() || is_waiting_for_memory_ || !on_thread || idle >= probe::knobs[0]) break;
+      PROBE("w.pause");
+      spin_until([] { return false; }, 1us * probe::knobs[1].load());
+      idle += probe::knobs[1];
+      return_tasks(unfinished_tasks);
+      continue;
+    }
     StepResult result = StepResult::kProgressed;
     while (result == StepResult::kProgressed && budget > 0) {
       const WorkBudget previous_work = thread_charged_work;
       record_work(kStepCost);
       result = run_step(task->application);
+      if (thread_charged_work - previous_work > kStepCost) idle = 0;
       budget -= thread_charged_work - previous_work;
     }
     if (result != StepResult::kDone) {
