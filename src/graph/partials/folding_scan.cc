@@ -130,7 +130,7 @@ class FoldingScan {
     if (partials_.dead_row_finder.find_dead_rows(read_.store, list_id_, read_.list.tree,
                                                  tile_set->epoch_end, partials_.log, budget) &&
         updater.apply_changes(partials_.log, budget)) {
-      step = TileReader(read_, *tile_set, updater, partials_.log, *excluded_rows_, budget)
+      step = TileReader(read_, *tile_set, updater, partials_, *excluded_rows_, budget)
                  .read_tiles(position, has_spare_memory);
     }
     read_.scan.folder->exchange_dependencies(tile_set->dependencies);

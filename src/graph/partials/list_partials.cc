@@ -58,6 +58,7 @@ TileSet& ListPartials::add_tile_set(const Store& store, std::string key) {
 
 void ListPartials::discard_tiles(TileSet& tile_set) {
   garbage_.push_back(std::exchange(tile_set.tree, {}));
+  tile_set.versions = {};
   tile_set.is_updating = false;
 }
 
@@ -133,6 +134,7 @@ bool ListPartials::free_unused_memory(const Store& store, WorkBudget& budget) {
   } else {
     needed_start = std::min(needed_start, find_recent_start(store));
   }
+  for (const auto& tile_set : tile_sets_) tile_set->versions.trim_versions(log.get_start());
   const bool is_trimmed = log.trim_changes(needed_start, max_log_bytes_, budget);
   trimmed_byte_count_ = log.get_byte_count();
   while (!garbage_.empty() && garbage_.back().free_tiles(budget)) garbage_.pop_back();
@@ -142,8 +144,10 @@ bool ListPartials::free_unused_memory(const Store& store, WorkBudget& budget) {
 std::int64_t ListPartials::take_byte_difference() {
   std::size_t byte_count = sizeof(*this) + scan_hashes_.size() * sizeof(scan_hashes_[0]) +
                            log.get_byte_count() + dead_row_finder.get_byte_count();
-  for (const auto& tile_set : tile_sets_)
-    byte_count += sizeof(TileSet) + tile_set->key.size() + tile_set->tree.get_byte_count();
+  for (const auto& tile_set : tile_sets_) {
+    byte_count += sizeof(TileSet) + tile_set->key.size() + tile_set->tree.get_byte_count() +
+                  tile_set->versions.get_byte_count();
+  }
   for (const TileTree& tree : garbage_) byte_count += tree.get_byte_count();
   const auto total = static_cast<std::int64_t>(byte_count);
   return total - std::exchange(reported_byte_count_, total);

@@ -6,7 +6,7 @@
 #include <mutex>
 
 #include "graph/partials/dead_row_finder.h"
-#include "graph/partials/tile_tree.h"
+#include "graph/partials/tile_versions.h"
 #include "graph/partials/warming_schedule.h"
 
 namespace epochgraph::graph_internal {
@@ -15,6 +15,7 @@ namespace epochgraph::graph_internal {
 struct TileSet {
   std::string key;
   TileTree tree;
+  TileVersions versions;
   // The tiles include the changes before this one.
   ChangeId next_change;
   // The newest epoch that was read. Reads wait until `next_change` has reached its end.

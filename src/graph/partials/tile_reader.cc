@@ -1,7 +1,7 @@
 #include "graph/partials/tile_reader.h"
 
 #include <algorithm>
-
+#include <numeric>
 #include "base/probe.h"
 
 namespace epochgraph::graph_internal {
@@ -9,16 +9,94 @@ namespace {
 
 // The corrections of one step cannot be suspended.
 constexpr std::size_t kMaxCorrectionCount = 4096;
+// Fewer changes are reverted about as fast as a version is stored and loaded.
+constexpr std::size_t kMinVersionChangeCount = 32;
 constexpr WorkBudget kMergeCost = 8;
 
 }  // namespace
 
-TileReader::Step TileReader::read_tiles(const EdgeKey& begin_key, bool may_build_tiles) {
+TileReader::Step TileReader::read_tiles(const EdgeKey& begin_key, bool has_spare_memory) {
+  std::size_t change_count = 0;
+  const bool has_few_changes = partials_.log.visit_changes(
+      {read_.state.end}, tile_set_.epoch_end,
+      [&](const RowChange&) { return ++change_count < kMinVersionChangeCount; });
+  if (!probe::knobs[8] || has_few_changes || !try_read_version(begin_key, has_spare_memory))
+    read_corrected_tiles(begin_key, has_spare_memory);
+  budget_ += correction_budget_;
+  return std::move(step_);
+}
+
+bool TileReader::try_read_version(const EdgeKey& begin_key, bool has_spare_memory) {
+  UniformRange& range = uniform_range_.emplace(UniformRange{begin_key, {}});
+  step_ = {nullptr, begin_key};
+  merge_tiles(has_spare_memory);
+  if (step_.end_key == range.begin_key) return true;
+  const UndoPosition source = load_nearest_version();
+  // Each read moves the version of a distant epoch by a part of the distance.
+  UndoPosition target = read_.state.end;
+  std::size_t change_count = 0;
+  while ((change_count = collect_changes(range.begin_key, source, target, kMaxCorrectionCount)) ==
+         kMaxCorrectionCount) {
+    corrections_.clear();
+    target = std::midpoint(source, target);
+  }
+  if (apply_corrections()) return false;
+  if (has_spare_memory && change_count >= kMinVersionChangeCount &&
+      find_overlap(range.ranges) != Overlap::kPartial) {
+    tile_set_.versions.add_version({range.begin_key, step_.end_key, target},
+                                   {copy_aggregate(step_.aggregate.get()), range.ranges});
+  }
+  if (target != read_.state.end) return false;
+  corrections_.clear();
+  collect_exclusions(range.begin_key);
+  return !apply_corrections();
+}
+
+UndoPosition TileReader::load_nearest_version() {
+  const UndoPosition target = read_.state.end;
+  const auto get_distance = [&](UndoPosition position) {
+    return std::max(position, target) - std::min(position, target);
+  };
+  UndoPosition position = tile_set_.epoch_end;
+  for (const TileVersions::Entry* entry :
+       tile_set_.versions.find_neighbors({uniform_range_->begin_key, step_.end_key, target})) {
+    if (entry == nullptr) continue;
+    const auto& [id, version] = *entry;
+    const Overlap overlap = find_overlap(version.ranges);
+    if (get_distance(id.position) >= get_distance(position) ||
+        !(overlap == Overlap::kOutside || (overlap == Overlap::kInside && version.aggregate)) ||
+        !partials_.has_changes_from(read_.store, read_.scan.list.edge_type, id.position)) {
+      continue;
+    }
+    position = id.position;
+    uniform_range_->ranges = version.ranges;
+    step_.aggregate =
+        overlap == Overlap::kInside ? copy_aggregate(version.aggregate.get()) : nullptr;
+  }
+  return position;
+}
+
+std::unique_ptr<EdgeAggregate> TileReader::copy_aggregate(const EdgeAggregate* aggregate) {
+  if (aggregate == nullptr) return nullptr;
+  charge_work(correction_budget_, kMergeCost + compute_byte_cost(aggregate->measure_bytes()));
+  std::unique_ptr<EdgeAggregate> copy = folder_.create_aggregate();
+  copy->merge_aggregate(*aggregate);
+  return copy;
+}
+
+void TileReader::read_corrected_tiles(const EdgeKey& begin_key, bool may_build_tiles) {
+  uniform_range_.reset();
+  corrections_.clear();
   for (int attempt = 0;; ++attempt) {
     step_ = {nullptr, begin_key};
     merge_tiles(may_build_tiles);
     if (step_.end_key == begin_key) break;
-    if (attempt == 0) collect_corrections(begin_key);
+    if (attempt == 0) {
+      collect_changes(begin_key, tile_set_.epoch_end, read_.state.end);
+      collect_exclusions(begin_key);
+      limit_ = step_.end_key;
+      limit_corrections(kMaxCorrectionCount);
+    }
     if (step_.end_key > limit_) continue;
     const std::optional<EdgeKey> failed_key = apply_corrections();
     if (!failed_key) break;
@@ -26,8 +104,6 @@ TileReader::Step TileReader::read_tiles(const EdgeKey& begin_key, bool may_build
     // Halving bounds the work of all attempts.
     limit_corrections(attempt < 2 ? corrections_.size() : corrections_.size() / 2);
   }
-  budget_ += correction_budget_;
-  return std::move(step_);
 }
 
 void TileReader::merge_tiles(bool may_build_tiles) {
@@ -53,7 +129,10 @@ void TileReader::merge_tiles(bool may_build_tiles) {
         find_block(read_.list.tree, position, path.end_key, read_.windows);
     const EdgeKey block_begin = found.block != nullptr ? *found.begin_key : path.end_key;
     if (block_begin > position) {
+      // The ranges of the blocks cover their old rows too, so the gap needs no corrections.
+      if (uniform_range_ && uniform_range_->begin_key != position) break;
       position = std::min(block_begin, limit_);
+      if (uniform_range_) uniform_range_->begin_key = position;
     } else if (may_build_tiles) {
       updater_.build_tile(EdgeKey(std::max(block_begin, leaf.begin_key)), path.end_key, budget_);
     } else {
@@ -83,35 +162,52 @@ bool TileReader::merge_subtree(TileNode& node, const EdgeKey& end_key) {
   return is_complete;
 }
 
-bool TileReader::try_merge_node(const TileNode& node) {
-  charge_work(budget_, 1);
+auto TileReader::find_overlap(const WindowRanges& ranges) const -> Overlap {
   bool is_inside = true;
   for (std::size_t index = 0; index < read_.windows.size(); ++index) {
     const CellFilter& window = read_.windows[index];
-    const CellRange& range = node.ranges[index];
-    if (!window.accepts_null && !range.intersects(window.range)) return true;
+    const CellRange& range = ranges[index];
+    if (!window.accepts_null && !range.intersects(window.range)) return Overlap::kOutside;
     is_inside &= range.min >= window.range.min && range.max <= window.range.max;
   }
-  if (!is_inside) return false;
+  return is_inside ? Overlap::kInside : Overlap::kPartial;
+}
+
+bool TileReader::try_merge_node(const TileNode& node) {
+  charge_work(budget_, 1);
+  const Overlap overlap = find_overlap(node.ranges);
+  if (overlap == Overlap::kPartial) return false;
+  if (uniform_range_) {
+    WindowRanges ranges = uniform_range_->ranges;
+    for (std::size_t index = 0; index < read_.windows.size(); ++index)
+      ranges[index].include_range(node.ranges[index]);
+    if (find_overlap(ranges) == Overlap::kPartial) return false;
+    uniform_range_->ranges = ranges;
+  }
+  if (overlap == Overlap::kOutside) return true;
   charge_work(budget_, kMergeCost + compute_byte_cost(node.byte_count) / 2);
   if (!step_.aggregate) step_.aggregate = folder_.create_aggregate();
   step_.aggregate->merge_aggregate(*node.aggregate);
   return true;
 }
 
-void TileReader::collect_corrections(const EdgeKey& begin_key) {
-  limit_ = step_.end_key;
-  const auto add_correction = [&](const RowChange& change, bool is_subtracted) {
-    if (change.id.key >= begin_key && change.id.key < limit_)
-      corrections_.push_back({is_subtracted, &change});
-  };
-  log_.visit_changes({read_.state.end}, tile_set_.epoch_end, [&](const RowChange& change) {
+std::size_t TileReader::collect_changes(const EdgeKey& begin_key, UndoPosition source,
+                                        UndoPosition target, std::size_t max_change_count) {
+  const auto [begin, end] = std::minmax(source, target);
+  std::size_t change_count = 0;
+  partials_.log.visit_changes({begin}, end, [&](const RowChange& change) {
     charge_work(correction_budget_, 1);
-    add_correction(change, !change.is_removal);
-    return true;
+    if (change.id.key >= begin_key && change.id.key < step_.end_key)
+      corrections_.push_back({change.is_removal == (source < target), &change});
+    return ++change_count < max_change_count;
   });
-  for (const RowChange& change : excluded_rows_) add_correction(change, true);
-  limit_corrections(kMaxCorrectionCount);
+  return change_count;
+}
+
+void TileReader::collect_exclusions(const EdgeKey& begin_key) {
+  for (const RowChange& row : excluded_rows_) {
+    if (row.id.key >= begin_key && row.id.key < step_.end_key) corrections_.push_back({true, &row});
+  }
 }
 
 void TileReader::limit_corrections(std::size_t count) {
@@ -135,6 +231,8 @@ std::optional<EdgeKey> TileReader::apply_corrections() {
       if (correction.is_subtracted != is_subtracted || correction.get_key() >= step_.end_key)
         continue;
       correction.change->decode_row(row);
+      for (std::size_t index = 0; uniform_range_ && index < read_.windows.size(); ++index)
+        uniform_range_->ranges[index].include_cell(get_row_cell(row, read_.windows[index].column));
       if (!std::ranges::all_of(read_.windows, is_in_window)) continue;
       const EdgeFolder::Verdict verdict = updater_.evaluate_row(row, correction_budget_);
       if (verdict == EdgeFolder::Verdict::kRejected) continue;

@@ -15,35 +15,55 @@ class TileReader {
   };
 
   // The arguments outlive this object. The tiles are those of TileSet::epoch, which is not older
-  // than that of `read`, and `log` has the changes between the two. `excluded_rows` are removals of
+  // than that of `read`, and `partials` has the changes between the two. `excluded_rows` are removals of
   // rows that match the scan.
   TileReader(const FoldedScan& read, TileSet& tile_set, TileUpdater& updater,
-             const RowChangeLog& log, std::span<const RowChange> excluded_rows, WorkBudget& budget)
+             const ListPartials& partials, std::span<const RowChange> excluded_rows, WorkBudget& budget)
       : read_(read),
         tile_set_(tile_set),
         updater_(updater),
-        log_(log),
+        partials_(partials),
         excluded_rows_(excluded_rows),
         folder_(*read.scan.folder),
         budget_(budget) {}
 
   // Step::scan_end is above `begin_key`.
-  Step read_tiles(const EdgeKey& begin_key, bool may_build_tiles);
+  Step read_tiles(const EdgeKey& begin_key, bool has_spare_memory);
 
  private:
+  // Consecutive tiles up to step_.end_key. All are inside of the windows, or all outside.
+  struct UniformRange {
+    EdgeKey begin_key;
+    WindowRanges ranges;
+  };
   struct Correction {
     bool is_subtracted;
     const RowChange* change;
     const EdgeKey& get_key() const { return change->id.key; }
   };
 
+  enum class Overlap : std::uint8_t { kOutside, kInside, kPartial };
+
+  // How the edges that `ranges` covers relate to the scan's windows.
+  Overlap find_overlap(const WindowRanges& ranges) const;
+  // These two set `step_`. The first starts from the nearest of TileSet::versions, and may fail.
+  bool try_read_version(const EdgeKey& begin_key, bool has_spare_memory);
+  void read_corrected_tiles(const EdgeKey& begin_key, bool may_build_tiles);
+  // Replaces the merged tiles by a version that is nearer to the scan's epoch, if there is one.
+  // Returns the position of the result.
+  UndoPosition load_nearest_version();
+  std::unique_ptr<EdgeAggregate> copy_aggregate(const EdgeAggregate* aggregate);
+
   // Advances step_.end_key, and sets step_.scan_end.
   void merge_tiles(bool may_build_tiles);
   // `node` contains step_.end_key. Returns true if that advances to `end_key`, the node's end.
   bool merge_subtree(TileNode& node, const EdgeKey& end_key);
   bool try_merge_node(const TileNode& node);
-  // Collects the corrections from `begin_key`. If there are too many, it lowers `limit_`.
-  void collect_corrections(const EdgeKey& begin_key);
+  // Adds the corrections from `begin_key` to step_.end_key that lead from the log position `source`
+  // to `target`. Returns the number of changes between the two, or stops at `max_change_count`.
+  std::size_t collect_changes(const EdgeKey& begin_key, UndoPosition source, UndoPosition target,
+                              std::size_t max_change_count = SIZE_MAX);
+  void collect_exclusions(const EdgeKey& begin_key);
   // Applies those below step_.end_key. Returns the key of one that failed.
   std::optional<EdgeKey> apply_corrections();
   // Lowers `limit_` so that at most `count` corrections are below it, and drops the others.
@@ -52,7 +72,7 @@ class TileReader {
   const FoldedScan& read_;
   TileSet& tile_set_;
   TileUpdater& updater_;
-  const RowChangeLog& log_;
+  const ListPartials& partials_;
   const std::span<const RowChange> excluded_rows_;
   EdgeFolder& folder_;
   WorkBudget& budget_;
@@ -61,6 +81,7 @@ class TileReader {
   Step step_;
   EdgeKey limit_ = kMaxEdgeKey;  // Bounds step_.end_key.
   std::vector<Correction> corrections_;
+  std::optional<UniformRange> uniform_range_;  // Set during try_read_version.
 };
 
 }  // namespace epochgraph::graph_internal

@@ -2,8 +2,6 @@
 #include "query/execution/pipeline_batches.h"
 #include "query/subrequest/local_partitions.h"
 
-#include "base/probe.h"
-
 namespace epochgraph {
 namespace {
 
@@ -43,7 +41,7 @@ bool Pipeline::run(std::uint32_t first_index) {
     const ReadLatchScope latch_scope;
     if (pauses_at_latches_ && !context_.partitions->try_latch(queue->get_next_partition()))
       return false;
-    PROBE("r.row");context_.charge_work(kRowCost);
+    context_.charge_work(kRowCost);
     queue->load_next_row(frame_);
     enqueued_count_ = 0;
     const Operator& entry = queue->get_operator();

@@ -2,8 +2,10 @@
 // serves other reads. Threads: the reader's event loop's.
 #pragma once
 
+#include <deque>
+#include <map>
+#include "base/probe.h"
 #include <variant>
-#include <vector>
 
 #include "storage/reads/read_backlog.h"
 #include "storage/reads/slice_scheduler.h"
@@ -21,15 +23,15 @@ class LatchWaitQueue {
 
   // Returns false, and leaves `entry` unchanged, if the queue is full.
   bool try_add_entry(Entry& entry) {
-    const std::size_t payload_bytes = get_read(entry).request.payload.size();
-    if (entries_.size() >= kMaxEntryCount || byte_count_ >= kMaxBytes) return false;
-    byte_count_ += payload_bytes;
-    entries_.push_back(std::move(entry));
-    // A long queue shows a preempted writer, and each retry of it costs more.
-    timer_.start_if_idle(kRetryDelay + kRetryDelayPerEntry * last_retry_count_);
+    const ReadRequest& request = get_read(entry).request;
+    if (entry_count_ >= kMaxEntryCount || byte_count_ >= kMaxBytes) return false;
+    ++entry_count_;
+    byte_count_ += request.payload.size();
+    queues_[request.partition].push_back(std::move(entry));
+    timer_.start_if_idle(kRetryDelay + (probe::knobs[9] ? 0us : 5us * last_));
     return true;
   }
-  std::size_t get_read_count() const { return entries_.size(); }
+  std::size_t get_read_count() const { return entry_count_; }
 
   // The payload's size is valid, but not its address.
   static const AcceptedRead& get_read(const Entry& entry) {
@@ -39,21 +41,32 @@ class LatchWaitQueue {
 
  private:
   static constexpr Duration kRetryDelay = 30us;
-  static constexpr Duration kRetryDelayPerEntry = 5us;
   static constexpr std::size_t kMaxEntryCount = 1024;
   static constexpr std::size_t kMaxBytes = std::size_t{16} << 20;
 
+  // Once a read of a partition is suspended again, its other reads wait for the next call. So a
+  // latch that stays locked costs one attempt per call, however many reads wait for it.
   void retry_entries() {
-    last_retry_count_ = std::ssize(entries_);
-    byte_count_ = 0;
-    for (Entry& entry : std::exchange(entries_, {})) on_retry_(entry);
-    last_retry_count_ = 0;
+    last_ = entry_count_;
+    for (auto& [partition, queue] : queues_) {
+      for (std::size_t count = queue.size(); count > 0 && (!probe::knobs[9] || queue.size() == count); --count) {
+        Entry entry = std::move(queue.front());
+        queue.pop_front();
+        --entry_count_;
+        byte_count_ -= get_read(entry).request.payload.size();
+        on_retry_(entry);
+      }
+    }
+    last_ = 0;
+    std::erase_if(queues_, [](const auto& entry) { return entry.second.empty(); });
+    if (entry_count_ > 0) timer_.start_if_idle(kRetryDelay);
   }
 
   absl::AnyInvocable<void(Entry&)> on_retry_;
-  std::vector<Entry> entries_;
+  std::map<PartitionId, std::deque<Entry>> queues_;  // `on_retry_` may add to it.
+  std::size_t entry_count_ = 0;
   std::size_t byte_count_ = 0;
-  std::int64_t last_retry_count_ = 0;
+  std::int64_t last_ = 0;
   OwnedTimer timer_;
 };
 

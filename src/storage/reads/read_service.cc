@@ -348,7 +348,7 @@ void ReadService::retry_held_reads() {
 }
 
 void ReadService::suspend_read(LatchWaitQueue::Entry entry) {
-  ++metrics_.suspended_read_count;
+  ++metrics_.suspended_read_count; PROBE_N("suspended",1);
   if (latch_waits_.try_add_entry(entry)) return;
   if (auto* execution = std::get_if<ExecutionPtr>(&entry))
     return finish_execution(std::move(*execution), ReadStatus::kOverloaded);
