@@ -171,3 +171,44 @@ None of 352,010 checked answers was wrong. The three templates that were left ou
 | `ring_merchants` | 5,162; 34 | 33,692; 4.0 | 6.5 | | | |
 
 PostgreSQL's `merchant_card_testing` had reached 139,000/s in the earlier run, against which the ratio would be 1.8. Neo4j loaded 30,000 edges/s, and a timeout of 440 s ended its run before the first query.
+
+## The final source, `c44e3742`
+
+All servers had the driver of `c44e3742`. The hypervisor withheld cores during half of the runs. No checked answer was wrong, and no event was lost or repeated.
+
+| `--scale 1 --seconds 180`, alternately | 0.2.1, `b3ca8cd` | `c44e3742` |
+| --- | --- | --- |
+| Withheld | 0.2, 6.6, 0.1 | 0.0, 2.0, 6.3 |
+| Query p50 | 1.1, 9.0, 0.97 | 0.79, 1.1, 3.9 |
+| Query p99 | 5.8, 195, 5.2 | 2.7, 11.3, 75 |
+| Query p99.9 | 9.9, 244, 10.6 | 6.5, 20, 145 |
+| Worst second's p99, of the answered | 12.5, 315, 20.7 | 4.7, 28, 176 |
+| Staleness p99 | 39, 1,180, 44 | 27, 53, 252 |
+| Payment to score, p99 | 39, 332, 45 | 26, 53, 201 |
+| Server cores | 17.3, 15.4, 17.6 | 13.6, 14.0, 13.7 |
+| µs per query; per event | 240, 183, 253; 31, 33, 30 | 212, 208, 204; 21, 23, 22 |
+| Bytes per edge after the load; at peak | 43.6, 43.5, 43.6; 51.3, 53.0, 51.1 | 41.9, 41.9, 42.0; 50.6, 50.8, 51.8 |
+| Load, s | 170, 151, 125 | 68, 77, 68 |
+| Failed queries | 0, 50,569, 0 | 0, 2, 2,589 |
+| Checked answers | 433,107 | 433,023 |
+
+The baseline `3145407` ran once, with `--scale 0.25 --seconds 15 --development-cluster --gateways 6`, so without TLS. With 5.0 withheld, it had a p50 of 7.9 and a p99 at the timeout, on 9.9 cores.
+It acknowledged 232,000 events/s, 11,235 queries failed, and it had 107 bytes per edge at peak. Only its CPU time and memory are informative.
+
+| `--profile checkout --scale 0.25 --seconds 8`: offered | Withheld | Checkouts/s | Events/s | p50 | `late_ratio` | CPU per checkout | Server cores |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| 3,000 | 9.8 | 2,869 | 250,000 | 44 | 0.44 | 2.8 | 16.8 |
+| 6,000 | 9.4 | 4,422 | 222,000 | 99 | 0.78 | 2.6 | 19.1 |
+| 9,000 | 7.4 | 4,479 | 250,000 | 201 | 0.93 | 2.7 | 20.7 |
+| 12,000 | 2.4 | 7,873 | 250,000 | 125 | 0.89 | 1.9 | 23.7 |
+
+Each p99 was the timeout; 34,165 answers were checked. Overloaded by checkouts, the cluster now kept the event rate in three runs of four, and at `013b2f1f` in none of three.
+
+| `--scale 0.25 --seconds 20 --fault-at 2` | Withheld | Each second's answered p99: before; during; after the fault | Worst second's staleness p99 | Failed queries; at other gateways | All serving after the fault, s |
+| --- | --- | --- | --- | --- | --- |
+| `kill-storage` | 4.5 | 6 to 14; 6 to 17; 7 to 17 | 68 | 106; 0 | 3.2 |
+| `pause-storage` | 2.7 | 7; 5 to 7; 4 to 47 | 172 | 45; 0 | 0.1 |
+| `cut-off-storage` | 3.9 | 6 to 7; 5 to 12; 10 to 29 | 154 | 2,525; 0 | 0.9 |
+| `pause-partition` | 3.6 | 4 to 7; 52 in the first second, then 3 to 6; 60, 205, 184, then 12 to 29 | 1,802 | 414,115; 401,156 | 0.2 |
+
+These checked 64,223 answers. Timeouts ended the runs with carried payments and with a kill under checkouts during the oracle's check, before their reports. The production profile was not run.
