@@ -58,3 +58,14 @@ Other work took the CPUs during the last pair. It also spoiled the only JSON run
 A live message costs 4.6 µs, more than the calculation's 3.8. **A gateway of four cores meets the criterion, and one of three does not.**
 
 **Decision: one gateway suffices, and the partitions are not shared.**
+
+## On an idle machine
+
+Single runs of `c44e3742` on 32 cores, shared with three brokers, the registry and the driver. The brokers and the cluster share one disk.
+
+- **The rate**, with `--scale 0.05` on 60 partitions × 3 replicas and one gateway: 400,000 messages/s for 8 s took 1.85 gateway cores, with the reader thread at 47% and an acknowledgement p99 of 56 ms.
+  A run of 15 s ended in a stall of 1.4 s, and so averaged 375,000/s. That resembles the stall at the end of a broker's log segment.
+- **Kills:** `--profile checkout --scale 0.1 --kafka --kafka-format avro --query-rate 3000 --event-rate 250000 --seconds 40 --fault kill-consumer+broker+registry`.
+  None of 43,891 checked answers was wrong, and no event was lost or repeated. Staleness reached 13.8 s, and 41% of the checkouts failed, most with `STALE_SNAPSHOT`.
+  The source had not caught up by the end, because a second stall of several seconds began 17 s after the restarts; gateways then reached no leader with a quorum. Its cause was not examined.
+- **Files:** `scripts/bench-import --runs 1` took 5.13 s for the CSV file. Parquet took 4.55 and 4.65 s as pyarrow and DuckDB write it, and 4.04 and 5.00 s with one row group.
