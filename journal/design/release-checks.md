@@ -101,3 +101,6 @@ Repeated at `c44e3742`, the last change of the source, in a new root and on ten 
 | `scripts/demo` | 1,918 answers checked, none wrong |
 | `scripts/test` | 1,720 unit and 887 other tests passed, 22 failed as expected, and none failed. 48 were skipped. |
 | The checkout profile on the Debian package in another minimal root, and on the archive | 6,288 and 6,592 answers checked, none wrong |
+
+The step for `checkpoint_max_write_ratio` was tried by a script on a replica of 76 MiB from 0.2.1, with `checkpoint_max_wal_bytes` lowered to 2 MiB. On 0.2.1, 3 MB of events caused a checkpoint.
+One more came with the upgrade, and then 9 MB caused none. With the ratio at 0, each 3 MB caused one again.
