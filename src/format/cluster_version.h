@@ -15,8 +15,10 @@ inline constexpr ClusterVersion kFirstClusterVersion = 1;
 inline constexpr ClusterVersion kThirdClusterVersion = 3;
 // The first with the formats of release 0.3.0.
 inline constexpr ClusterVersion kFourthClusterVersion = 4;
+// The first with the formats of release 0.3.1.
+inline constexpr ClusterVersion kFifthClusterVersion = 5;
 // The highest that this build supports, and that of a cluster that it creates.
-inline constexpr ClusterVersion kNewestClusterVersion = kFourthClusterVersion;
+inline constexpr ClusterVersion kNewestClusterVersion = kFifthClusterVersion;
 
 struct VersionRange {
   ClusterVersion oldest = 0;

@@ -20,7 +20,7 @@ void write_format_version(ByteWriter& writer, FormatVersion version);
 FormatVersion read_format_version(ByteReader& reader, FormatVersion newest_version);
 
 // Log entries, sequencer snapshots and catalogs pass between nodes, and share their version.
-inline constexpr FormatVersion kNewestReplicatedFormat = 4;
+inline constexpr FormatVersion kNewestReplicatedFormat = 5;
 // The newest version of these that every node of a cluster at `cluster_version` reads.
 constexpr FormatVersion select_replicated_format(ClusterVersion cluster_version) {
   return std::min(cluster_version, kNewestReplicatedFormat);
