@@ -54,7 +54,9 @@ void Partition::apply_replicated_step(WorkBudget budget) {
 }
 
 bool Partition::apply_step(WorkBudget budget) {
-  return components_->applier.apply_step(budget, latch_.get());
+  const bool is_applied = components_->applier.apply_step(budget, latch_.get());
+  get_scratch_rows().release_wide_columns();
+  return is_applied;
 }
 
 std::size_t Partition::count_step_record_bytes(WorkBudget budget) const {
@@ -115,6 +117,7 @@ void Partition::run_maintenance_step(WorkBudget budget, const MaintenanceLimits&
   if (budget > 0 && compactor.has_work()) compactor.run_step(budget);
   if (budget > 0 && schema_purger.has_work(limits)) schema_purger.run_step(budget, limits);
   if (budget > 0 && sweeper.has_work(limits)) sweeper.run_step(budget, limits);
+  get_scratch_rows().release_wide_columns();
 }
 
 DeferredMaintenance Partition::get_deferred_maintenance(const MaintenanceLimits& limits) const {

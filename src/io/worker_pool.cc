@@ -15,8 +15,9 @@ namespace {
 
 constexpr std::size_t kMinThreadCount = 2;
 
-// A stack of 8 MiB counts against RLIMIT_DATA and RLIMIT_AS for good. So further threads start only
-// while the process has mapped under a third of such a limit, and never take the memory reserve.
+// A thread's heap caches count against RLIMIT_DATA for good, and its stack of 8 MiB against
+// RLIMIT_AS. So further threads start only while the process has mapped under a third of such a
+// limit, and never take the memory reserve.
 bool has_memory_for_thread() {
   rlimit data_limit{RLIM_INFINITY, RLIM_INFINITY};
   rlimit address_limit = data_limit;
@@ -47,7 +48,7 @@ WorkerPool::~WorkerPool() {
     is_stopping_ = true;
   }
   condition_.notify_all();
-  for (std::thread& thread : threads_) thread.join();
+  threads_.clear();
 }
 
 void WorkerPool::submit_task(Task task) {

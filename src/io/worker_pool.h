@@ -8,10 +8,9 @@
 #include <deque>
 #include <mutex>
 #include <string>
-#include <thread>
-#include <vector>
 
 #include "io/event_loop.h"
+#include "io/pool_thread.h"
 
 namespace epochgraph {
 
@@ -37,7 +36,7 @@ class WorkerPool {
   std::mutex mutex_;  // Guards the members below.
   std::condition_variable condition_;
   std::deque<Task> tasks_;
-  std::vector<std::thread> threads_;
+  std::deque<PoolThread> threads_;
   std::size_t idle_thread_count_ = 0;
   bool is_stopping_ = false;
 };

@@ -3,7 +3,9 @@
 #include <gtest/gtest.h>
 #include <pthread.h>
 
+#include <fstream>
 #include <future>
+#include <latch>
 
 namespace epochgraph {
 namespace {
@@ -27,6 +29,31 @@ TEST(WorkerPoolTest, RunsTasksWhileNoThreadCanStart) {
 
   pool.submit_task([&] { completion.set_value(); });
   completion.get_future().wait();
+}
+
+// The pages that count against RLIMIT_DATA.
+std::int64_t read_data_kibibytes() {
+  std::ifstream status("/proc/self/status");
+  for (std::string word; status >> word && word != "VmData:";) {
+  }
+  std::int64_t kibibytes = 0;
+  status >> kibibytes;
+  return kibibytes;
+}
+
+TEST(WorkerPoolTest, StacksDoNotCountAsData) {
+#if defined(__SANITIZE_ADDRESS__) || defined(__SANITIZE_THREAD__)
+  GTEST_SKIP() << "a sanitizer maps memory for each thread";
+#endif
+  constexpr int kThreadCount = 8;
+  std::latch started(kThreadCount + 1);
+  const std::int64_t initial_kibibytes = read_data_kibibytes();
+  ASSERT_GT(initial_kibibytes, 0);
+  WorkerPool pool("test", kThreadCount, WorkerPool::Scheduling::kInherited);
+  for (int index = 0; index < kThreadCount; ++index)
+    pool.submit_task([&] { started.arrive_and_wait(); });
+  started.arrive_and_wait();
+  EXPECT_LT(read_data_kibibytes() - initial_kibibytes, kThreadCount * 1024);
 }
 
 }  // namespace

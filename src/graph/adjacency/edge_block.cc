@@ -63,6 +63,11 @@ CellRange compute_cell_range(const RowBuffer::Column& cells, std::size_t begin, 
 
 }  // namespace
 
+RowBuffer& get_scratch_rows() {
+  thread_local RowBuffer rows;
+  return rows;
+}
+
 void RowBuffer::insert_rows(std::size_t index, std::size_t count) {
   for (std::size_t column = 0; column < column_count_ && index < row_count_; ++column) {
     Column& cells = columns_[column];

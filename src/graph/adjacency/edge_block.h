@@ -66,6 +66,11 @@ class RowBuffer {
   }
   // Inserts rows whose cells the caller must set.
   void insert_rows(std::size_t index, std::size_t count);
+  // Frees the columns if they are more than a common edge type has.
+  void release_wide_columns() {
+    constexpr std::size_t kMaxRetainedColumnCount = 64;
+    if (columns_.size() > kMaxRetainedColumnCount) *this = RowBuffer();
+  }
 
  private:
   friend class EdgeBlock;
@@ -75,6 +80,10 @@ class RowBuffer {
   std::size_t row_count_ = 0;
   std::vector<Column> columns_;
 };
+
+// The calling thread's buffer for encoding a block again. No memory budget counts it, so replicas
+// have none of their own. Any call that changes a block may overwrite it.
+RowBuffer& get_scratch_rows();
 
 // Increasing row indexes of one block.
 struct RowSelection {

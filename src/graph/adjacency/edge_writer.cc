@@ -146,7 +146,7 @@ void EdgeWriter::write_row(AdjacencyList& list, RowLookup& lookup, std::span<Cel
   lookup.editor.write_row(
       {lookup.index, is_insert, is_new_id, key.has_time() ? layout.time_column : 0,
        store_.widening_allowance.get()},
-      row, undo, &history, scratch_rows_);
+      row, undo, &history, get_scratch_rows());
   if (is_insert) {
     ++list.row_count;
     ++store_.row_count;

@@ -96,7 +96,6 @@ class EdgeWriter {
 
   Store& store_;
   EdgeRow merged_row_;
-  RowBuffer scratch_rows_;
   std::string undo_buffer_;
 };
 

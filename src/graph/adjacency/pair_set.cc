@@ -19,11 +19,6 @@ IndexRow make_row(const PairSet::Entry& entry, std::int64_t count) {
           count == 1 ? Cell{} : Cell::make_value(count)};
 }
 
-RowBuffer& get_scratch_rows() {
-  thread_local RowBuffer rows;
-  return rows;
-}
-
 std::int64_t get_entry_count(const EdgeBlock& block, std::size_t index) {
   const Cell cell = block.get_cell(index, kCountColumn);
   return cell.is_null ? 1 : cell.value;

@@ -136,10 +136,11 @@ void SchemaPurger::purge_block(const NodeRecord& record, AdjacencyList& list, Wo
   };
   const bool has_stale_descriptor = std::exchange(has_cleared_times_, false) && row_count > 0;
   if (!has_stale_descriptor && std::ranges::all_of(columns, is_null_column)) return;
-  rows_.reset_rows(block->get_column_count());
-  block->append_rows_to(rows_);
-  for (const std::size_t column : columns) clear_column(layout, column);
-  EdgeBlock* purged = EdgeBlock::create_block(rows_, 0, row_count, store_.arena);
+  RowBuffer& rows = get_scratch_rows();
+  rows.reset_rows(block->get_column_count());
+  block->append_rows_to(rows);
+  for (const std::size_t column : columns) clear_column(rows, layout, column);
+  EdgeBlock* purged = EdgeBlock::create_block(rows, 0, row_count, store_.arena);
   purged->undo = block->undo;
   editor.replace_block(purged);
   EdgeBlock::free_block(block, store_.arena);
@@ -205,14 +206,14 @@ void SchemaPurger::clear_times(const NodeRecord& record, AdjacencyList& list,
   pause_position_ = store_.log.get_end();
 }
 
-void SchemaPurger::clear_column(const RowLayout& layout, std::size_t column) {
-  const RowBuffer::Column& cells = rows_.get_column(column);
-  for (std::size_t index = 0; index < rows_.get_row_count(); ++index) {
+void SchemaPurger::clear_column(RowBuffer& rows, const RowLayout& layout, std::size_t column) {
+  const RowBuffer::Column& cells = rows.get_column(column);
+  for (std::size_t index = 0; index < rows.get_row_count(); ++index) {
     const bool is_in_key =
-        column == layout.time_column && is_wide_id(rows_.get_column(kEdgeIdColumn).values[index]);
+        column == layout.time_column && is_wide_id(rows.get_column(kEdgeIdColumn).values[index]);
     if (cells.null_flags[index] || is_in_key) continue;
     const Cell cell = Cell::make_value(cells.values[index]);
-    rows_.set_cell(index, column, {});
+    rows.set_cell(index, column, {});
     if (layout.column_types[column] != ScalarType::kString) continue;
     is_text_address(cell.value) ? store_.retire_text(cell)
                                 : layout.text_coder->release_text(column, cell);

@@ -39,8 +39,8 @@ class SchemaPurger {
   std::uint64_t compute_update_limit() const;
   void clear_times(const NodeRecord& record, AdjacencyList& list, std::span<const EdgeKey> keys,
                    WorkBudget& budget);
-  // Clears the cells of `column` in `rows_`, except for those that are part of a key.
-  void clear_column(const RowLayout& layout, std::size_t column);
+  // Clears the cells of `column` in `rows`, except for those that are part of a key.
+  void clear_column(RowBuffer& rows, const RowLayout& layout, std::size_t column);
 
   Store& store_;
   NodeWriter node_writer_;
@@ -51,7 +51,6 @@ class SchemaPurger {
   CatalogPtr catalog_;                  // Of the horizon at the start of the pass.
   UndoPosition incarnation_ = kNever;   // The created_position of the node that is being purged.
   ListPosition position_;
-  RowBuffer rows_;
   bool is_blocked_ = false;  // The pass waits for can_update_rows.
   bool has_cleared_times_ =
       false;  // In the block at position_, whose descriptors still bound them.

@@ -187,7 +187,7 @@ void Sweeper::sweep_block(const NodeRecord& record, AdjacencyList& list, WorkBud
   }
   if (block->has_insert_epochs()) block = purge_insert_epochs(block, budget);
   editor.replace_block(EdgeBlock::compact_block(block, store_.arena));
-  editor.merge_block(scratch_rows_, store_.widening_allowance.get());
+  editor.merge_block(get_scratch_rows(), store_.widening_allowance.get());
 }
 
 void Sweeper::purge_rows(const NodeRecord& record, AdjacencyList& list, EdgeTreeEditor& editor,
@@ -257,12 +257,13 @@ EdgeBlock* Sweeper::purge_insert_epochs(EdgeBlock* block, WorkBudget& budget) {
   const CellRange visible = make_insert_filter(store_.epochs.front().epoch).range;
   if (row_count == 0 || block->compute_range(kInsertEpochColumn).max > visible.max) return block;
   charge_work(budget, 15 + static_cast<WorkBudget>(row_count * block->get_column_count()) / 4);
-  scratch_rows_.reset_rows(block->get_column_count());
-  block->append_rows_to(scratch_rows_);
-  scratch_rows_.get_column(kInsertEpochColumn).null_flags.fill(true);
+  RowBuffer& rows = get_scratch_rows();
+  rows.reset_rows(block->get_column_count());
+  block->append_rows_to(rows);
+  rows.get_column(kInsertEpochColumn).null_flags.fill(true);
   const UndoChain undo = block->undo;
   EdgeBlock::free_block(block, store_.arena);
-  block = EdgeBlock::create_block(scratch_rows_, 0, row_count, store_.arena);
+  block = EdgeBlock::create_block(rows, 0, row_count, store_.arena);
   block->undo = undo;
   return block;
 }

@@ -47,7 +47,6 @@ class Sweeper {
 
   Store& store_;
   EdgeWriter edge_writer_;
-  RowBuffer scratch_rows_;
   std::optional<NodeWalker> walker_;  // Present during a sweep.
   bool is_releasing_slabs_ = false;
   bool is_urgent_ = false;

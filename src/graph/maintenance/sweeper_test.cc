@@ -128,5 +128,53 @@ TEST_F(PartitionTest, MemoryIsConstantUnderSlidingWindow) {
   EXPECT_LT(final.version_bytes, 1U << 20);
 }
 
+TEST_F(PartitionTest, DeletingAllNodesFreesTheirHashSegments) {
+  constexpr std::int64_t kNodeCount = 100'000;
+  const std::uint64_t empty_bytes = partition_.get_statistics().graph_used_bytes;
+  for (std::int64_t id = 0; id < kNodeCount; ++id)
+    append_record({Operation::kUpsertNode, make_node(id)}, records_);
+  commit_epoch();
+  const std::uint64_t full_bytes = partition_.get_statistics().graph_used_bytes;
+  for (std::int64_t id = 0; id < kNodeCount; ++id) {
+    if (id % 100 != 0) delete_node(id);
+  }
+  collect_garbage();
+  EXPECT_LT(partition_.get_statistics().graph_used_bytes - empty_bytes, full_bytes / 50);
+  for (std::int64_t id = 0; id < kNodeCount; ++id)
+    ASSERT_EQ(bool(partition_.get_latest_snapshot().find_node(make_key(id))), id % 100 == 0);
+
+  for (std::int64_t id = 0; id < kNodeCount; id += 100) delete_node(id);
+  collect_garbage();
+  EXPECT_EQ(partition_.get_statistics().graph_used_bytes, empty_bytes);
+}
+
+TEST_F(PartitionTest, NodeScanContinuesAcrossMergedSegments) {
+  constexpr std::int64_t kNodeCount = 20'000;
+  for (std::int64_t id = 0; id < kNodeCount; ++id)
+    append_record({Operation::kUpsertNode, make_node(id)}, records_);
+  for (std::int64_t id = 0; id < kNodeCount; ++id) {
+    if (id % 10 != 0) delete_node(id);
+  }
+  commit_epoch();
+  const Epoch epoch = commit_epoch();
+  partition_.advance_horizon(epoch);
+  std::vector<std::uint64_t> keys;
+  for (ScanCursor cursor; !cursor.is_done();) {
+    WorkBudget budget = kLargeBudget;
+    partition_.get_snapshot(epoch)->scan_nodes(LabelId(), cursor, budget,
+                                               [&](const NodeView& node) {
+                                                 keys.push_back(node.get_key().low);
+                                                 return false;
+                                               });
+    partition_.run_maintenance_step(200);
+  }
+  EXPECT_EQ(partition_.get_statistics().node_count, kNodeCount / 10);
+  std::vector<std::uint64_t> expected_keys;
+  for (std::int64_t id = 0; id < kNodeCount; id += 10) expected_keys.push_back(make_key(id).low);
+  std::ranges::sort(keys);
+  std::ranges::sort(expected_keys);
+  EXPECT_EQ(keys, expected_keys);
+}
+
 }  // namespace
 }  // namespace epochgraph::graph_test::single_partition

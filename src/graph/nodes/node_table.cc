@@ -14,6 +14,7 @@ namespace epochgraph::graph_internal {
 namespace {
 
 constexpr std::size_t kMaxSegmentSize = 192;
+constexpr std::size_t kMaxMergedSegmentSize = kMaxSegmentSize / 3;
 // The header, and the lists and properties of a typical node.
 constexpr std::size_t kRecordPrefetchBytes = 120;
 
@@ -98,6 +99,21 @@ void NodeTable::split_segment(std::uint64_t hash) {
   install_segment(hash | std::uint64_t{1} << (63 - old.depth), &upper);
 }
 
+void NodeTable::merge_segments(std::uint64_t hash) {
+  for (Segment& segment = get_segment(hash);
+       segment.depth > 0 && segment.size <= kMaxMergedSegmentSize;) {
+    Segment& sibling = get_segment(hash ^ std::uint64_t{1} << (64 - segment.depth));
+    if (sibling.depth != segment.depth || segment.size + sibling.size > kMaxMergedSegmentSize)
+      return;
+    for (const std::uint64_t slot : sibling.slots) {
+      if (slot != 0) insert_slot(segment, slot);
+    }
+    --segment.depth;
+    install_segment(hash, &segment);
+    arena_->free_bytes(&sibling, sizeof(Segment));
+  }
+}
+
 void NodeTable::install_segment(std::uint64_t hash, Segment* segment) {
   const std::size_t count = std::size_t{1} << (depth_ - segment->depth);
   std::fill_n(directory_.data() + (get_directory_index(hash) & ~(count - 1)), count, segment);
@@ -107,7 +123,7 @@ void NodeTable::free_segments() {
   GRAPH_CHECK(superseded_records_.empty(), "{} records are superseded", superseded_records_.size());
   // The entries of one segment are adjacent.
   directory_.erase(std::ranges::unique(directory_).begin(), directory_.end());
-  for (Segment* segment : std::exchange(directory_, {}))
+  for (Segment* segment : std::exchange(directory_, std::vector<Segment*>()))
     arena_->free_bytes(segment, sizeof(Segment));
   depth_ = 0;
   size_ = 0;
@@ -163,6 +179,7 @@ void NodeTable::erase_record(const NodeKey& key) {
     --segment.size;
     insert_slot(segment, std::exchange(segment.slots[index], 0));
   }
+  size_ == 0 ? free_segments() : merge_segments(hash);
 }
 
 bool NodeTable::read_segment(Position& position, std::vector<Entry>& entries,

@@ -1,6 +1,6 @@
 // The incarnations of the nodes of one label, by key. Extendible hashing: the table grows by
-// splitting one 2 KB segment, so it never pauses to rehash. The hash is keyed, and its order is the
-// same on every replica.
+// splitting one 2 KB segment and shrinks by merging two, so it never pauses to rehash. The hash is
+// keyed, and its order is the same on every replica.
 #pragma once
 
 #include <absl/container/btree_map.h>
@@ -121,6 +121,9 @@ class NodeTable {
   // Points all directory entries of the segment of `hash` to `segment`.
   void install_segment(std::uint64_t hash, Segment* segment);
   void split_segment(std::uint64_t hash);
+  // Merges the segment of `hash` with its sibling while both together are small. An evacuation
+  // finds a segment only through its nodes, so an empty one would keep its region mapped.
+  void merge_segments(std::uint64_t hash);
   void erase_record(const NodeKey& key);
 
   Arena* arena_;

@@ -275,6 +275,26 @@ def test_freed_heap_memory_stops_counting_against_the_limit(start_limited_cluste
     )
 
 
+def test_wide_edges_leave_no_buffer_in_each_replica(start_limited_cluster) -> None:
+    limited = start_limited_cluster(60, retention_ms=500, worker_threads=1)
+
+    def add_and_delete_edges(edge_type: str, *edge_id: int) -> None:
+        edges = [(("A", index % 600), ("A", index // 5), *edge_id) for index in range(1500)]
+        limited.append_events([upsert_edge(edge_type, *edge) for edge in edges], batch_size=100)
+        limited.append_events(make_node_deletes(0, 600))
+        limited.wait_until(
+            lambda: sum(limited.client.fetch_metric("replica_nodes")) == 0, "sweep of the nodes"
+        )
+
+    add_and_delete_edges("NOTED", 1)  # Maps the first region of each replica.
+    empty_bytes = read_memory_bytes(limited.get_pid())
+    limited.limit_growth(400 * MIB)
+    add_and_delete_edges("WIDE")
+    limited.wait_until(
+        lambda: read_memory_bytes(limited.get_pid()) < empty_bytes + 25 * MIB, "release of memory"
+    )
+
+
 @pytest.mark.parametrize("settings", [{}, FREQUENT_CHECKPOINTS], ids=["wal", "checkpoints"])
 def test_throttled_node_restarts_under_its_limit(start_limited_cluster, settings: dict) -> None:
     limited = start_limited_cluster(4, **settings)
