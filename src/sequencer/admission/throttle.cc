@@ -15,6 +15,8 @@ constexpr std::uint64_t kMinWindowBytes = std::uint64_t{256} << 10;
 constexpr TimestampMs kRecentRateIntervalMs = 2000;
 // A partition at its limit spends one part in this many on the backlog of a stall.
 constexpr std::uint64_t kCatchUpDivisor = 10;
+// Once the events since the stall take this long to apply, admission waits for the backlog's end.
+constexpr std::chrono::duration<double> kMaxCatchUpDelay = 1500ms;
 
 }  // namespace
 
@@ -132,7 +134,7 @@ IngestLimit Throttle::compute_limit(std::span<const PartitionLoad> loads, const 
     if (partition.value == windows_.size()) {
       // A new leader does not know the past, so it treats the backlog as that of a stall.
       windows_.push_back({now, load.durable_offset, log.recent_bytes_per_second,
-                          load.durable_offset, log.end - load.durable_offset});
+                          load.durable_offset, log.end - load.durable_offset, log.end});
     }
     const std::uint64_t window_bytes = update_window(windows_[partition.value], load, log.end, now);
     lower_limit({load.durable_offset + settings_.max_unclosed_bytes, ThrottleReason::kUnclosedBytes,
@@ -160,6 +162,7 @@ std::uint64_t Throttle::update_window(Window& window, const PartitionLoad& load,
   window.inherited_bytes -= std::min(window.inherited_bytes, repaid_bytes);
   window.inherited_bytes =
       load.is_stalled ? backlog_bytes : std::min(window.inherited_bytes, backlog_bytes);
+  if (load.is_stalled) window.stall_end_offset = end_offset;
 
   const std::chrono::duration<double> elapsed = now - window.sample_time;
   // A sample of few advances ends with one, or the bytes of a slow epoch would count as a peak.
@@ -180,7 +183,12 @@ std::uint64_t Throttle::update_window(Window& window, const PartitionLoad& load,
   // A small window may be limited by latency rather than by the rate, so it gets twice the lag.
   const std::uint64_t small_window_bytes = std::min<std::uint64_t>(
       settings_.min_backlog_bytes, std::max(kMinWindowBytes, 2 * lag_bytes));
-  return window.inherited_bytes + std::max(small_window_bytes, lag_bytes);
+  const std::uint64_t catch_up_end_offset =
+      window.stall_end_offset +
+      static_cast<std::uint64_t>(window.bytes_per_second * kMaxCatchUpDelay.count());
+  const std::uint64_t catch_up_bytes =
+      catch_up_end_offset - std::min(catch_up_end_offset, load.durable_offset);
+  return std::min(window.inherited_bytes, catch_up_bytes) + std::max(small_window_bytes, lag_bytes);
 }
 
 }  // namespace epochgraph

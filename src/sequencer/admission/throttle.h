@@ -2,8 +2,8 @@
 //
 // Each partition has a window: what it applies in the target lag, at its measured rate. Every
 // progress report moves the window, so admission follows the slowest partition smoothly. A stalled
-// partition has no window and counts only against the byte budget. After it resumes, its backlog
-// may stay but not grow.
+// partition has no window and counts only against the byte budget. After it resumes, freshness
+// comes first: its backlog shrinks, and new events may prolong the catch-up by only about 2 s.
 //
 // Offsets are cumulative sizes of log entries.
 #pragma once
@@ -110,8 +110,9 @@ class Throttle {
     std::uint64_t sample_offset = 0;
     double bytes_per_second = 0;
     std::uint64_t durable_offset = 0;
-    std::uint64_t inherited_bytes = 0;  // What remains of the backlog of a stall.
-    int advance_count = 0;              // Of durable_offset, since sample_time.
+    std::uint64_t inherited_bytes = 0;   // What remains of the backlog of a stall.
+    std::uint64_t stall_end_offset = 0;  // The log's end when that stall ended.
+    int advance_count = 0;               // Of durable_offset, since sample_time.
   };
 
   void load_earlier_surcharges(const EpochHistory& history);

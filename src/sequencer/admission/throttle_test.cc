@@ -65,12 +65,25 @@ TEST(ThrottleTest, StallAndCatchUpDoNotThrottle) {
   EXPECT_LT(pipeline.get_backlog(), kMegabyte);
 }
 
-TEST(ThrottleTest, BacklogOfStallShrinksUnderOverload) {
-  Pipeline pipeline;
-  pipeline.run_for(2s, 100, 0);
-  EXPECT_GT(pipeline.run_for(10s, 100, 50), 45);
-  pipeline.run_for(40s, 100, 50);
-  EXPECT_LT(pipeline.get_backlog(), 26 * kMegabyte);
+TEST(ThrottleTest, BacklogOfStallIsAppliedAtFullSpeedUnderContinuingLoad) {
+  constexpr std::uint64_t kApplyRate = 5;
+  for (const std::uint64_t offered_rate : {3, 4, 10}) {
+    for (const Duration stall_duration : {1s, 7s, 20s, 70s}) {
+      SCOPED_TRACE(fmt::format("{} MB/s, stall of {} s", offered_rate, stall_duration / 1s));
+      Pipeline pipeline;
+      pipeline.run_for(5s, offered_rate, kApplyRate);
+      const std::uint64_t usual_backlog = std::max(pipeline.get_backlog(), 5 * kMegabyte);
+      pipeline.run_for(stall_duration, offered_rate, 0);
+      const std::uint64_t backlog = pipeline.get_backlog();
+      const std::uint64_t applied_offset = pipeline.applied_offsets.back();
+      pipeline.run_for(backlog / kApplyRate * 1us, offered_rate, kApplyRate);
+      EXPECT_GT(pipeline.applied_offsets.back() - applied_offset, backlog / 100 * 99);
+      pipeline.run_for(2s, offered_rate, kApplyRate);
+      EXPECT_LT(pipeline.get_backlog(), usual_backlog + kMegabyte / 2);
+      EXPECT_GT(pipeline.run_for(10s, offered_rate, kApplyRate),
+                0.98 * static_cast<double>(std::min(offered_rate, kApplyRate)));
+    }
+  }
 }
 
 TEST(ThrottleTest, StopsAtLogSizeLimit) {
