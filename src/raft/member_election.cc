@@ -8,6 +8,8 @@ namespace epochgraph::raft {
 namespace {
 
 constexpr unsigned kMaxBackoffExponent = 3;
+// A candidate repeats its pre-vote within two thirds of an election timeout.
+constexpr int kMaxPreVoteGapTimeouts = 4;
 // A smaller group cannot outvote an old disk.
 constexpr std::size_t kMinRedundantVoterCount = 3;
 
@@ -61,6 +63,19 @@ bool Member::has_current_nonces() const {
   return !members_.applied_index || (!is_recovering_ && *members_.applied_index >= commit_index_);
 }
 
+bool Member::record_pre_vote(Incarnation candidate) {
+  if (!is_trusted_) return true;
+  const auto [entry, is_first] = pre_vote_series_.try_emplace(candidate.member);
+  PreVoteSeries& series = entry->second;
+  // A candidate that was paused or cut off knows as little as one that has just started.
+  if (is_first || series.nonce != candidate.nonce ||
+      now_ - series.last_time > kMaxPreVoteGapTimeouts * options_.election_timeout) {
+    series = {candidate.nonce, now_};
+  }
+  series.last_time = now_;
+  return now_ - series.first_time >= trusted_vote_delay_;
+}
+
 void Member::start_campaign(bool is_pre_vote) {
   leader_.reset();
   Campaign campaign{.is_pre_vote = is_pre_vote};
@@ -89,7 +104,7 @@ void Member::start_campaign(bool is_pre_vote) {
                                     log_.get_last_term()});
   }
   if (is_pre_vote) {
-    record_vote(self_.member, get_header());
+    if (record_pre_vote(self_)) record_vote(self_.member, get_header());
   } else {
     votes_after_next_write_.push_back(
         {self_.member,
@@ -176,7 +191,8 @@ void Member::process_message(ServerId sender, const VoteRequest& request) {
   if (request.is_pre_vote) {
     const bool has_live_leader =
         is_leader() || (leader_ && now_ - leader_contact_time_ < options_.election_timeout * 3 / 4);
-    reply.is_granted = is_eligible && !has_live_leader;
+    reply.is_granted =
+        record_pre_vote({sender, request.header.nonce}) && is_eligible && !has_live_leader;
     if (!has_live_leader && candidate_log < own_log && !is_small_group_learner)
       has_refused_candidate_ = true;
     if (reply.is_granted && (!campaign_ || candidate_log > own_log || sender < self_.member)) {

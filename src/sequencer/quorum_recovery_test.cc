@@ -66,6 +66,65 @@ TEST(CampaignGuardTest, OverrideOnOldDisksWaitsForTheMemberThatHasTheLog) {
   expect_wait_for(cluster, ServerId(3));
 }
 
+void commit_separately(TestCluster& cluster, std::int64_t first_seq, std::int64_t last_seq) {
+  for (std::int64_t seq = first_seq; seq <= last_seq; ++seq)
+    ASSERT_TRUE(cluster.wait_for_close(cluster.submit_events(seq, seq).epoch));
+}
+
+// Stops member 3, and leaves member 2 stopped with the override on `old_image`.
+void trust_old_image(TestCluster& cluster, const SimulatedDisk::Image& old_image) {
+  for (const ServerId id : {ServerId(2), ServerId(3)}) cluster.cut_power(id);
+  get_disk(cluster, ServerId(2)).restore_image(old_image);
+  ASSERT_TRUE(trust_sequencer_directory(get_disk(cluster, ServerId(2)), kDirectory));
+}
+
+TEST(CampaignGuardTest, CloseRecordsOfAnOldDiskDoNotCountAsEpochs) {
+  TestCluster cluster;
+  cluster.wait_for_leader();
+  cluster.cut_power(ServerId(1));
+  cluster.wait_for_leader();
+  commit_separately(cluster, 1, 8);
+  // Each of these has an epoch and a close record.
+  for (int index = 0; index < 100; ++index) {
+    const std::uint64_t request_id = cluster.send_events(1, 1, 100, fmt::format("s{}", index));
+    ASSERT_TRUE(cluster.wait_for_close(cluster.wait_for_reply(request_id).epoch));
+  }
+  const SimulatedDisk::Image old_image = get_disk(cluster, ServerId(2)).take_image();
+  commit_separately(cluster, 9, 10);
+  trust_old_image(cluster, old_image);
+  for (const ServerId id : {ServerId(1), ServerId(2)}) ASSERT_TRUE(cluster.start_sequencer(id));
+  expect_wait_for(cluster, ServerId(3));
+}
+
+// A candidate has heard no storage server lately if its process has just started or resumed.
+TEST(CampaignGuardTest, TrustedVoteWaitsUntilTheCandidateHasHeardTheStorageServers) {
+  for (std::uint64_t seed = 1; seed <= 20; ++seed) {
+    SCOPED_TRACE(seed);
+    TestCluster cluster({}, {}, seed);
+    cluster.wait_for_leader();
+    const SimulatedDisk::Image old_image = get_disk(cluster, ServerId(2)).take_image();
+    commit_separately(cluster, 1, 5);
+    cluster.run_for(500ms);
+    cluster.sequencers.erase(ServerId(1));
+    cluster.simulator.get_server(ServerId(1)).kill_process();
+    cluster.wait_for_leader();
+    commit_separately(cluster, 6, 10);
+    trust_old_image(cluster, old_image);
+    ASSERT_TRUE(cluster.start_sequencer(ServerId(2)));
+    cluster.run_for(5s + seed * 60ms);
+    ASSERT_TRUE(cluster.start_sequencer(ServerId(1)));
+    ASSERT_FALSE(cluster.run_until([&] { return cluster.find_leader().has_value(); }));
+
+    const auto drop_messages_of_candidate = [](ServerId sender, ServerId receiver, auto, auto) {
+      return sender != ServerId(1) && receiver != ServerId(1);
+    };
+    cluster.simulator.network.message_filter = drop_messages_of_candidate;
+    cluster.run_for(8s);
+    cluster.simulator.network.message_filter = nullptr;
+    expect_wait_for(cluster, ServerId(3));
+  }
+}
+
 void expect_no_leader_while_muted(TestCluster& cluster, const std::set<ServerId>& muted_servers) {
   cluster.simulator.network.message_filter = [&](ServerId sender, ServerId, MessageType,
                                                  std::string_view) {

@@ -37,11 +37,14 @@ CampaignGuard::CampaignGuard(raft::Member& raft, const EpochHistory& history,
                              : now + kSubscriptionPeriod * std::ssize(raft.get_log().get_voters())),
       last_leader_time_(now),
       next_verification_time_(now),
-      next_log_time_(now + kSubscriptionLifetime) {}
+      next_log_time_(now + kSubscriptionLifetime) {
+  // A candidate cannot tell that a vote is trusted, so the voter makes it wait for subscriptions.
+  raft.delay_trusted_votes(settling_end_time_ - now);
+}
 
 void CampaignGuard::record_subscription(ServerId server, EpochPosition position,
                                         MonotonicTime now) {
-  subscriptions_[server] = {position.epoch, now};
+  subscriptions_[server] = {position, now};
   if (!raft_.get_leader()) census_.record_position(server, position, now);
 }
 
@@ -146,7 +149,7 @@ void CampaignGuard::update_active_voter_requirement(MonotonicTime now) {
       census_.find_unverified_servers(*scanned_->catalog, scanned_->positions, now);
   raft_.require_intact_logs(unverified_servers_.has_value());
   // update_restriction logs a missing epoch as an error.
-  if (now < next_log_time_ || !has_log_reached(compute_applied_epoch())) return;
+  if (now < next_log_time_ || find_missing_epoch()) return;
   next_log_time_ = now + kLogInterval;
   for (const std::string& description : describe_waits(now)) spdlog::warn("{}", description);
 }
@@ -203,7 +206,7 @@ std::vector<std::string> CampaignGuard::describe_waits(MonotonicTime now) const 
             ? "start the nodes that are down, on empty disks if theirs are lost, or run "
               "trust-sequencer on half of the sequencers or more if their disks are current"
             : kMissingEpochRemedy));
-  } else if (missing_epoch_) {
+  } else if (missing_epoch_ && !is_scan_pending_) {
     descriptions.push_back(
         fmt::format("storage nodes have applied epoch {}, which the log of sequencer {} lacks; {}",
                     *missing_epoch_, own_name, kMissingEpochRemedy));
@@ -224,13 +227,12 @@ std::vector<std::string> CampaignGuard::describe_waits(MonotonicTime now) const 
 
 void CampaignGuard::update_restriction(MonotonicTime now) {
   std::erase_if(subscriptions_, [&](const auto& entry) {
-    return entry.second.epoch <= history_.get_last_epoch() ||
+    return entry.second.position.epoch <= history_.get_last_epoch() ||
            now - entry.second.time > kSubscriptionLifetime;
   });
   update_active_voter_requirement(now);
-  const Epoch applied_epoch = compute_applied_epoch();
-  missing_epoch_.reset();
-  if (has_log_reached(applied_epoch)) {
+  missing_epoch_ = find_missing_epoch();
+  if (!missing_epoch_) {
     // With all votes, no sequencer has a longer log to wait for, and no unread record matters.
     const bool is_settling =
         now < settling_end_time_ && history_.get_last_index() == history_.get_first_index();
@@ -239,43 +241,35 @@ void CampaignGuard::update_restriction(MonotonicTime now) {
                                         : raft::CampaignRestriction::kNone);
   }
   raft_.restrict_campaigns(raft::CampaignRestriction::kNoElection);
-  missing_epoch_ = applied_epoch;
-  if (now < next_log_time_) return;
+  if (now < next_log_time_ || is_scan_pending_) return;
   next_log_time_ = now + kLogInterval;
   spdlog::error(
       "storage nodes have applied epoch {}, which this sequencer's log lacks, so it does not lead; "
       "start the sequencer that has it, or use `epochgraph backup recover` if none does",
-      applied_epoch);
+      *missing_epoch_);
 }
 
-Epoch CampaignGuard::compute_applied_epoch() const {
-  Epoch newest_epoch;
-  Epoch second_epoch;
+std::optional<Epoch> CampaignGuard::find_missing_epoch() const {
+  if (raft_.get_leader()) return std::nullopt;
+  std::optional<Epoch> newest_epoch;
+  std::optional<Epoch> second_epoch;
   for (const auto& [server, subscription] : subscriptions_) {
-    second_epoch = std::max(second_epoch, std::min(newest_epoch, subscription.epoch));
-    newest_epoch = std::max(newest_epoch, subscription.epoch);
+    const EpochPosition& position = subscription.position;
+    if (has_position(position)) continue;
+    second_epoch = std::max(second_epoch, std::min(newest_epoch, {position.epoch}));
+    newest_epoch = std::max(newest_epoch, {position.epoch});
   }
   const std::vector<PartitionPlacement>& partitions = history_.get_catalog().topology.partitions;
   return !partitions.empty() && partitions.front().replicas.size() == 1 ? newest_epoch
                                                                         : second_epoch;
 }
 
-bool CampaignGuard::has_log_reached(Epoch epoch) {
-  raft::Log& log = raft_.get_log();
-  // Each entry adds at least one epoch, and a restore adds many.
-  const raft::LogIndex last_index = log.get_last_index();
-  if (epoch <= history_.get_last_epoch() + (last_index - history_.get_last_index())) return true;
-  if (last_index == log.get_base().index) return false;
-  if (const std::pair last_entry(last_index, log.get_last_term()); decoded_entry_ != last_entry) {
-    // A follower that is catching up need not decode each entry.
-    if (raft_.get_leader()) return false;
-    const std::optional<raft::Entry> stored = log.find_entry(last_index);
-    if (!stored) return false;
-    const Result<EpochEntry> entry = decode_from_string<EpochEntry>(stored->payload.get_view());
-    decoded_entry_ = last_entry;
-    decoded_epoch_ = entry ? entry->epoch : Epoch();
-  }
-  return epoch <= decoded_epoch_;
+bool CampaignGuard::has_position(const EpochPosition& position) const {
+  if (position.epoch <= history_.get_last_epoch()) return true;
+  if (!scanned_) return false;
+  const auto found =
+      std::ranges::lower_bound(scanned_->positions, position.epoch, {}, &EpochPosition::epoch);
+  return found != scanned_->positions.end() && *found == position;
 }
 
 }  // namespace epochgraph

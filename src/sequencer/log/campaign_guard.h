@@ -51,7 +51,7 @@ class CampaignGuard {
 
  private:
   struct Subscription {
-    Epoch epoch;
+    EpochPosition position;
     MonotonicTime time;
   };
 
@@ -67,10 +67,12 @@ class CampaignGuard {
     Epoch closed_epoch;  // The newest that those entries record.
   };
 
-  // The newest epoch of two servers, unless partitions have one replica. A single server with a
-  // foreign disk must not prevent elections.
-  Epoch compute_applied_epoch() const;
-  bool has_log_reached(Epoch epoch);
+  // An epoch that two storage servers have and the scanned log lacks; one server suffices if
+  // partitions have one replica. A single server with a foreign disk must not prevent elections.
+  std::optional<Epoch> find_missing_epoch() const;
+  // Compares positions, since neither the number of entries nor an epoch's number identifies a
+  // prefix: a close record adds no epoch, and an uncommitted entry may have been replaced.
+  bool has_position(const EpochPosition& position) const;
   // Returns true once scanned_ has reached the log's end. After a reboot the history is only that
   // of the snapshot, so it may predate moves of replicas.
   bool scan_log();
@@ -96,9 +98,6 @@ class CampaignGuard {
   bool is_scan_pending_ = false;
   MonotonicTime last_leader_time_;  // Or that of the start.
   MonotonicTime next_verification_time_;
-  // The index and term of the last entry that was decoded, and its epoch.
-  std::pair<raft::LogIndex, raft::Term> decoded_entry_;
-  Epoch decoded_epoch_;
   MonotonicTime next_log_time_;
 };
 
