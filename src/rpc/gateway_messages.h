@@ -218,6 +218,9 @@ struct FreshnessReply {
   std::optional<Epoch> committed_epoch;
   Epoch closed_epoch;
   LeaderHint hint;
+  // The newest close that the committed log records. A close record repeats the number of the epoch
+  // before it, so `committed_epoch` does not imply it. Sent from kFifthClusterVersion on.
+  TrailingField<Epoch> recorded_closed_epoch;
 };
 
 // Replaces the gateway's previous subscription at that member.

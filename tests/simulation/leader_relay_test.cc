@@ -1,6 +1,7 @@
 // A gateway that has lost only its link to the sequencer leader, on the production roles.
 #include <gmock/gmock.h>
 
+#include "gateway/query/session.h"
 #include "gateway/view/cluster_follower.h"
 #include "model/schema_json.h"
 #include "sequencer/admission/relay_limits.h"
@@ -115,6 +116,26 @@ TEST_F(LeaderRelayTest, ServesInAZoneThatHasLostItsLinksToTheLeader) {
   expect_service(1500ms);
   expect_service();
   EXPECT_THAT(cluster.get_leaders(), testing::ElementsAre(leader));
+}
+
+TEST_F(LeaderRelayTest, NewSessionReadsWhatAnotherGatewayHasAcknowledged) {
+  start_relaying();
+  for (int count = 0; count < 200; ++count, run_for(3ms)) {
+    const auto progress = wait_for_result<Result<StreamProgress>>(
+        [&](auto callback) { get_gateway(1).ingest_events(make_request(1s), callback); });
+    ASSERT_TRUE(progress) << progress.get_error().message;
+    const SessionPtr session = QueryFrontend::create_session();
+    session->require_synchronization();
+    const auto response = wait_for_result<Result<QueryResponse>>([&](auto callback) {
+      get_gateway().get_frontend().execute_queries(
+          {.statements = {{"MATCH (a:Account {id: 1}) RETURN a.total"}}, .session = session},
+          callback);
+    });
+    ASSERT_TRUE(response && response->results[0]);
+    ASSERT_GE(response->label.epoch, progress->epoch);
+    ASSERT_EQ(response->results[0]->values.at(0).get_int(), last_seq);
+  }
+  EXPECT_TRUE(get_follower().get_relay());
 }
 
 TEST_F(LeaderRelayTest, ReplacesARelayThatEndsOrLosesTheLeader) {

@@ -96,6 +96,8 @@ void ClusterFollower::handle_probe_reply(ServerId sender, const FreshnessReply& 
   member_reply_time_ = context_.loop.get_time();
   timeline_.advance_durable_epoch(reply.closed_epoch);
   probed_durable_epoch_ = std::max(probed_durable_epoch_, reply.closed_epoch);
+  probed_closed_epoch_ =
+      std::max(probed_closed_epoch_, reply.recorded_closed_epoch.value.value_or(Epoch()));
   if (!reply.committed_epoch) return handle_leader_refusal(sender, reply.hint);
   if (reply.hint.term >= leader_term_) update_route(sender, reply);
 
@@ -233,6 +235,8 @@ void ClusterFollower::handle_connection_loss(ServerId peer) {
 }
 
 void ClusterFollower::publish_update(std::optional<TimelineChanges> timeline_changes) {
+  // The feed of a follower may deliver a confirmed epoch long before the close records after it.
+  timeline_.advance_closed_epoch(probed_closed_epoch_);
   while (timeline_.has_history() && !undelivered_confirmations_.empty() &&
          undelivered_confirmations_.front().committed_epoch <= timeline_.get_newest_epoch()) {
     synchronized_time_ = undelivered_confirmations_.front().probe_time;

@@ -103,7 +103,9 @@ class ClusterFollower {
   std::uint64_t leader_generation_ = 0;
   RelaySelector relay_selector_ = make_relay_selector();  // Of leader_term_.
   std::optional<Confirmation> last_confirmation_;
-  Epoch probed_durable_epoch_;  // May be newer than the timeline.
+  // Both may be newer than the timeline.
+  Epoch probed_durable_epoch_;
+  Epoch probed_closed_epoch_;
 
   std::uint64_t next_probe_id_;
   std::deque<Probe> pending_probes_;  // Ascending.

@@ -37,9 +37,11 @@ void ProbeQueue::answer_probes(const LeaderHint& hint) {
     if (probe.index > history.get_last_index() || !raft.is_round_confirmed(probe.round)) return;
     const Epoch committed_epoch =
         history.get_record(std::max(probe.index, history.get_first_index())).position.epoch;
-    send_to_gateway(context.messenger, probe.origin.route,
-                    FreshnessReply{probe.origin.request_id, committed_epoch,
-                                   progress.get_closed_epoch(), hint});
+    FreshnessReply reply{probe.origin.request_id, committed_epoch, progress.get_closed_epoch(),
+                         hint};
+    if (history.get_catalog().cluster_version >= kFifthClusterVersion)
+      reply.recorded_closed_epoch.value = history.get_state().closed_epoch;
+    send_to_gateway(context.messenger, probe.origin.route, reply);
   }
 }
 
