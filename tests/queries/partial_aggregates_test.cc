@@ -147,6 +147,11 @@ class ShopGraph {
         *cluster_->get_catalog(), get_or_throw(parse_schema_json(format_schema(ttl_ms))),
         SchemaConsent::kDataLoss)));
   }
+  // Adds or drops the last of the further properties, which are named x0, x1, ...
+  void change_padding_count(int padding_count) {
+    options_.padding_count = padding_count;
+    change_ttl(1000);
+  }
   TimestampMs get_time() const {
     return InProcessCluster::kStartTime + static_cast<TimestampMs>(cluster_->get_epoch().value);
   }
@@ -225,7 +230,7 @@ class ShopGraph {
     return properties;
   }
 
-  const Options options_;
+  Options options_;
   std::mt19937_64 random_;
   std::unique_ptr<InProcessCluster> cluster_;
   std::string events_;
@@ -285,6 +290,40 @@ TEST(PartialAggregatesTest, BlocksKeepTheErrorsAndThePrecisionOfRows) {
     EXPECT_EQ(answer.rows, graph.run_query(text, "{}", epoch, true).rows) << text;
     EXPECT_EQ(answer.edge_count == 0, is_error) << text;
   }
+}
+
+TEST(PartialAggregatesTest, StoredAggregatesEqualScansAcrossDropsAndAdditions) {
+  constexpr auto kColumns = std::to_array<std::string_view>({
+      "sum(size(keys(p)))",
+      "'x1' IN keys(p), count(*)",
+      "sum(properties(p)[$name])",
+      "sum(size(keys(p {.*})))",
+      "sum(p[$name])",
+      "sum(p.amount)",
+      "count(DISTINCT CASE WHEN 'x1' IN keys(p) THEN c END)",
+  });
+  constexpr int kEdgeCount = 6000;
+  ShopGraph graph({.edge_count = kEdgeCount, .has_string_ids = false, .padding_count = 2});
+  int stored_count = 0;
+  for (const int padding_count : {2, 1, 2, 3, 1, 3, 2}) {
+    const Epoch old_epoch = graph.get_cluster().get_epoch();
+    graph.change_padding_count(padding_count);
+    for (int step = 0; step < 3; ++step) {
+      for (const std::string_view columns : kColumns) {
+        for (const Epoch epoch : {graph.get_cluster().get_epoch(), old_epoch}) {
+          stored_count += graph.check_query(fmt::format("{}RETURN {}", kHub, columns),
+                                            R"({"name":"x1"})", epoch);
+        }
+      }
+      for (int count = 0; count < 20; ++count) {
+        graph.write_edge(
+            "upsert", kEdgeCount / 2 + graph.draw_below(kEdgeCount / 2),
+            fmt::format(R"("at":{},"x{}":5)", graph.get_time(), graph.draw_below(padding_count)));
+      }
+      graph.apply_events();
+    }
+  }
+  EXPECT_GT(stored_count, 50);
 }
 
 // Each text is new, so no list has stored aggregates for it.

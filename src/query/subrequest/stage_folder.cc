@@ -35,6 +35,12 @@ Verdict catch_evaluation_errors(Evaluation evaluate) {
   }
 }
 
+// Maps never enter a key.
+bool contains_element(const Value& value) {
+  return value.is_node() || value.is_edge() || value.is_path() ||
+         (value.is_list() && std::ranges::any_of(value.get_elements(), contains_element));
+}
+
 }  // namespace
 
 void GraphReader::StageFolder::start(const ExpandOperator& expand, const AdjacencyAccess& list) {
@@ -99,11 +105,18 @@ bool GraphReader::StageFolder::try_append_key(std::string& key) {
   ByteWriter writer(key);
   writer.write_fixed(reader_.fold_->digest);
   encode_value(writer, reader_.skips_self_loop_);
-  for (const FieldAccess& field : list_->load_fields)
+  bool reads_element = false;
+  for (const FieldAccess& field : list_->load_fields) {
     encode_values(writer, field, field.kind == Kind::kIsSoleMatch && reader_.has_sole_match_);
+    reads_element = reads_element || field.kind == Kind::kElement;
+  }
   for (const Slot slot : reader_.fold_->input_slots) {
     if (!try_add_to_key(frame_[slot], writer)) return false;
+    reads_element = reads_element || contains_element(frame_[slot]);
   }
+  // A property id never changes its meaning. But the properties of a whole node or edge are found
+  // by name in the schema, and a schema change invalidates no tile.
+  encode_value(writer, reads_element ? context_.plan->catalog->version : Epoch());
   return std::ranges::all_of(residual_ranges_, [&](const ResidualRange& range) {
     encode_values(writer, *range.field, range.comparison);
     return try_add_to_key(*range.bound, writer);
