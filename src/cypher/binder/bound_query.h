@@ -112,6 +112,8 @@ struct Expression {
   UnaryOperator unary_operator = UnaryOperator::kNot;
   BinaryOperator binary_operator = BinaryOperator::kEqual;
   Quantifier quantifier = Quantifier::kAll;
+  // Marks the list that the binder makes for an OPTIONAL CALL. It is neither null nor empty.
+  bool is_optional_rows = false;
   const FunctionDefinition* function = nullptr;
   std::shared_ptr<const Subquery> subquery;
 };

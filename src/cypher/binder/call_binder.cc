@@ -22,7 +22,8 @@ Expression make_optional_rows(const Expression& rows) {
   return {.kind = ExpressionKind::kCase,
           .type = rows.type,
           .operands = make_operands(make_call_expression("isEmpty", {rows}),
-                                    make_literal_expression(Value::make_list({Value()})), rows)};
+                                    make_literal_expression(Value::make_list({Value()})), rows),
+          .is_optional_rows = true};
 }
 
 }  // namespace

@@ -17,20 +17,6 @@ struct RowBounds {
 };
 constexpr RowBounds kOneRow{true, true};
 
-bool is_nonempty_list(const Expression& expression) {
-  return expression.kind == ExpressionKind::kLiteral && expression.literal.is_list() &&
-         !expression.literal.get_elements().empty();
-}
-
-// The list of an OPTIONAL CALL: `CASE WHEN isEmpty(rows) THEN [null] ELSE rows END`.
-bool is_optional_rows(const Expression& list) {
-  const std::vector<Expression>& operands = list.operands;
-  return list.kind == ExpressionKind::kCase && operands.size() == 3 &&
-         operands[2].kind == ExpressionKind::kVariable &&
-         is_call_on_variable(operands[0], "isEmpty", operands[2].variable) &&
-         is_nonempty_list(operands[1]);
-}
-
 RowBounds compute_list_bounds(const Expression& list);
 
 RowBounds apply_clause(RowBounds input, const Clause& clause) {
@@ -61,7 +47,7 @@ RowBounds apply_clause(RowBounds input, const Clause& clause) {
 }
 
 RowBounds compute_list_bounds(const Expression& list) {
-  if (list.kind != ExpressionKind::kCollect) return {is_optional_rows(list), false};
+  if (list.kind != ExpressionKind::kCollect) return {list.is_optional_rows, false};
   const std::vector<SingleQuery>& branches = list.subquery->query.branches;
   RowBounds total;
   for (const SingleQuery& branch : branches) {
@@ -102,7 +88,7 @@ class CallGrouper {
  private:
   static bool begins_optional_call(const ProjectClause& project, const Clause* next) {
     const auto* unwind = std::get_if<UnwindClause>(next);
-    return unwind != nullptr && is_optional_rows(unwind->list) && project.assignments.size() == 1 &&
+    return unwind != nullptr && unwind->list.is_optional_rows && project.assignments.size() == 1 &&
            is_movable_call(project.assignments[0].expression);
   }
 
