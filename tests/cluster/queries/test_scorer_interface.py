@@ -157,6 +157,14 @@ def test_reply_counts_suppressed_upserts(client: Client) -> None:
     assert wait_until(lambda: fetch_count("kept"), "known count") == [0]
 
 
+def test_retry_does_not_deny_a_suppression(client: Client) -> None:
+    client.append_events([suppress_node(("Card", "erased"))])
+    checkout = make_checkout("erased")
+    post_queries(client, **checkout).get_success_body()
+    reply = post_queries(client, **checkout).get_success_body()
+    assert (reply["skipped_count"], reply["suppressed_count"]) == (1, None)
+
+
 def test_query_set_replies_like_the_inline_form(cluster: Cluster, client: Client) -> None:
     epoch = put_query_set(client, "checkout", FEATURES).get_success_body()["epoch"]
     other_client = cluster.create_client(1)
