@@ -10,6 +10,7 @@
 #include "tools/export/export_manifest.h"
 #include "tools/import/bulk_import.h"
 #include "tools/import/prefix_check.h"
+#include "tools/import/validated_import.h"
 #include "tools/progress_bar.h"
 
 namespace epochgraph {
@@ -23,6 +24,7 @@ struct ImportOptions {
   std::uint32_t retry_seconds = 60;
   bool is_forced = false;
   bool has_new_rows = false;
+  bool has_new_ids = false;
   bool is_dry_run = false;
   bool is_abort = false;
   bool is_online = false;
@@ -72,6 +74,7 @@ struct ImportInput {
   CsvOptions csv;
   std::vector<ImportSource> sources;
   std::optional<ExportManifest> manifest;
+  std::set<std::string> exported_records;
 };
 
 ImportInput resolve_input(const ImportOptions& options) {
@@ -81,7 +84,29 @@ ImportInput resolve_input(const ImportOptions& options) {
     });
   }
   const ExportManifest manifest = read_export_manifest(options.export_directory);
-  return {make_export_options(), list_export_sources(options.export_directory, manifest), manifest};
+  verify_export_checksums(options.export_directory, manifest, options.thread_count);
+  std::vector<std::string> stream_names;
+  stream_names.reserve(manifest.positions.size());
+  for (const auto& [name, position] : manifest.positions) stream_names.push_back(name);
+  return {make_export_options(), list_export_sources(options.export_directory, manifest), manifest,
+          select_exported_records(stream_names)};
+}
+
+// Writes those that `streams` lacks, and returns once they are saved.
+void write_records(const ImportOptions& options, const ImportStreams& streams,
+                   std::initializer_list<std::set<std::string>> record_sets) {
+  constexpr std::string_view kEvent = R"({"seq":1,"op":"noop"})";
+  std::optional<EventSender> sender;
+  for (const std::set<std::string>& records : record_sets) {
+    for (const std::string& name : records) {
+      if (streams.get_accepted_seq(name) > 0) continue;
+      sender.emplace(options.client, 0, name, options.retry_seconds * 1s);
+      sender->mark_urls_as_verified();
+      sender->set_priority(options.priority);
+      get_or_throw(sender->send_lines(kEvent));
+    }
+  }
+  if (sender) get_or_throw(sender->wait_for_acknowledgement(kEvent));
 }
 
 struct ImportResult {
@@ -89,8 +114,21 @@ struct ImportResult {
   std::uint64_t resumed_row_count = 0;
 };
 
-ImportResult import_in_bulk(const ImportOptions& options, BulkImport& bulk_import) {
-  const Result<Epoch> epoch = catch_error([&] { return bulk_import.load_rows(); });
+ImportResult import_in_bulk(const ImportOptions& options, const ImportInput& input,
+                            const ValidatedImport& import, BulkImport& bulk_import) {
+  const Result<Epoch> epoch = catch_error([&] {
+    const ImportStreams no_streams({});
+    const std::vector<RecordedFile> files = identify_files(import.get_files());
+    const std::set<std::string> id_records =
+        ImportRecords(no_streams, options.has_new_ids).check_ids(files);
+    const Epoch commit_epoch = bulk_import.load_rows();
+    // The cluster takes no event before the commit.
+    write_records(options, no_streams,
+                  {input.exported_records, id_records,
+                   ImportRecords::format_sum_records(import.get_identity(), files,
+                                                     {bulk_import.get_run_stream(), 1})});
+    return commit_epoch;
+  });
   if (epoch) return {*epoch};
   if (options.is_sharded() && epoch.get_error().code == ErrorCode::kSequenceConflict) {
     throw_error(
@@ -107,12 +145,24 @@ ImportResult import_in_bulk(const ImportOptions& options, BulkImport& bulk_impor
 
 // Returns nullopt if a shard has loaded the files.
 std::optional<ImportResult> import_through_log(const ImportOptions& options,
-                                               const ImportFiles& files,
-                                               const ImportIdentity& identity, ApiClient& client) {
+                                               const ImportInput& input, ValidatedImport& import,
+                                               ApiClient& client) {
   const ImportStreams streams(fetch_accepted_seqs(client, options.retry_seconds * 1s));
   if (!options.is_forced) streams.refuse_live_streams();
-  if (files.has_derived_ids() && !options.has_new_rows) streams.refuse_earlier_releases();
-  const ImportStreams::Choice choice = streams.choose_run(identity, options.run);
+  if (import.get_files().has_derived_ids() && !options.has_new_rows)
+    streams.refuse_earlier_releases();
+  const ImportRecords records(streams, options.has_new_ids);
+  import.match_earlier_ids(streams, records, options.has_new_rows);
+  const ImportFiles& files = import.get_files();
+  const ImportIdentity identity = import.get_identity();
+  const std::vector<RecordedFile> recorded_files = identify_files(files);
+  const std::set<std::string> id_records = records.check_ids(recorded_files);
+  const ImportRecords::Load choice = records.choose_load(identity, recorded_files, options.run);
+  // A run of 0.3.0 must be replayed with its own events.
+  if (!may_be_legacy_import(choice.stream)) import.keep_stored_ttl();
+  write_records(options, streams,
+                {input.exported_records, id_records,
+                 ImportRecords::format_sum_records(identity, recorded_files, choice)});
   const bool is_loaded_by_shard = is_shard_record(choice.stream);
   const std::uint64_t accepted_seq =
       is_loaded_by_shard ? identity.row_count : streams.get_accepted_seq(choice.stream);
@@ -120,7 +170,7 @@ std::optional<ImportResult> import_through_log(const ImportOptions& options,
     fmt::print(
         stderr,
         "note: these files are already imported; pass --run {} to add them to the sum {} again\n",
-        choice.run + 1, quote_text(*identity.summed_property));
+        choice.next_number, quote_text(*identity.summed_property));
   }
   if (is_loaded_by_shard) return std::nullopt;
   verify_accepted_rows(options.client, files, choice.stream, accepted_seq,
@@ -154,35 +204,32 @@ void import_files(const ImportOptions& options) {
   Schema schema = get_or_throw(parse_schema_json(fetch_schema_json(client, retry_duration)));
   const bool adopts_schema = input.manifest && schema.labels.empty();
   if (adopts_schema) schema = get_or_throw(parse_schema_json(input.manifest->schema_json));
-  ImportFiles files(input.sources, schema, input.csv, options.thread_count);
-  files.validate_rows();
-  if (input.manifest && input.manifest->count_rows() != files.get_row_count()) {
+  ValidatedImport import(input.sources, schema, input.csv, options.thread_count);
+  const std::uint64_t row_count = import.get_files().get_row_count();
+  if (input.manifest && input.manifest->count_rows() != row_count) {
     throw_error(ErrorCode::kDataLoss, "the files of {} have {} rows, but its manifest lists {}",
-                options.export_directory, files.get_row_count(), input.manifest->count_rows());
+                options.export_directory, row_count, input.manifest->count_rows());
   }
   if (adopts_schema && !options.is_dry_run) {
     get_or_throw(client.send_with_retries({"PUT", "/v1/schema", input.manifest->schema_json},
                                           retry_duration));
   }
-  if (options.is_dry_run || (files.get_row_count() == 0 && !options.is_sharded())) {
-    fmt::print("Validated {} rows; nothing was loaded.\n", files.get_row_count());
+  if (options.is_dry_run || (row_count == 0 && !options.is_sharded())) {
+    fmt::print("Validated {} rows; nothing was loaded.\n", row_count);
     return;
   }
 
-  const ImportIdentity identity{files.compute_fingerprint(), files.get_row_count(),
-                                schema.destructive_change_count, files.find_summed_property()};
-  BulkImport bulk_import(load_options, options.is_sharded(), files, identity, client);
+  BulkImport bulk_import(load_options, options.is_sharded(), import.get_files(),
+                         import.get_identity(), client);
   const std::optional<ImportResult> result =
       bulk_import.begin_import(options.is_online || options.run > 1)
-          ? import_in_bulk(options, bulk_import)
-          : import_through_log(options, files, identity, client);
-  if (!result)
-    return fmt::print("A sharded import has loaded these {} rows.\n", files.get_row_count());
+          ? import_in_bulk(options, input, import, bulk_import)
+          : import_through_log(options, input, import, client);
+  if (!result) return fmt::print("A sharded import has loaded these {} rows.\n", row_count);
   const double seconds =
       std::chrono::duration<double>(std::chrono::steady_clock::now() - start_time).count();
-  fmt::print("Imported {} rows in {:.1f} s ({:.0f} rows/s), visible from epoch {}.\n",
-             files.get_row_count(), seconds,
-             static_cast<double>(files.get_row_count() - result->resumed_row_count) / seconds,
+  fmt::print("Imported {} rows in {:.1f} s ({:.0f} rows/s), visible from epoch {}.\n", row_count,
+             seconds, static_cast<double>(row_count - result->resumed_row_count) / seconds,
              result->epoch);
 }
 
@@ -205,7 +252,9 @@ void add_import_command(CLI::App& app) {
   command.add_flag("--force", options.is_forced,
                    "Import although rows may overwrite live streams' values");
   command.add_flag("--new-rows", options.has_new_rows,
-                   "With --id-from: the graph has none of these rows under row numbers");
+                   "The graph has none of these rows under the ids of an earlier release");
+  command.add_flag("--new-ids", options.has_new_ids,
+                   "With --id-from: the graph has none of these rows under other ids");
   add_thread_option(command, options.thread_count, "Blocks in flight");
   add_priority_option(command, options.priority);
   add_retry_option(command, options.retry_seconds);

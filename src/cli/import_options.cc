@@ -53,6 +53,10 @@ void add_format_options(CLI::App& command, ImportFileOptions& options) {
              "Rename a column or #N, in a label, type or file; an empty NAME skips it");
   add_option("--id-from", options.id_arguments, "[SCOPE:]COLUMN,...",
              "Columns that, with from and to, identify an edge in files without the column id");
+  command
+      .add_flag("--legacy-ids", options.csv.has_legacy_ids,
+                "Make ids of Parquet decimals and timestamps as version 0.3.0 did")
+      ->group("File format");
   // Without a value, these get the empty scope.
   add_option("--no-header", options.no_header_scopes, "[SCOPE]",
              "The first row is data; name the columns with --column '#1=id'")
@@ -68,7 +72,7 @@ void add_format_options(CLI::App& command, ImportFileOptions& options) {
       .add_flag("--literal-rows", options.csv.are_rows_literal,
                 "Rows below the header are data, even if they look like a header or title")
       ->group("File format");
-  add_option("--timezone", options.time_zone, "ZONE",
+  add_option("--timezone", options.zone_arguments, "[COLUMN=]ZONE",
              "Zone of timestamps without an offset: UTC, +01:00, Europe/Berlin");
   add_option("--timestamp-format", options.format_arguments, "[COLUMN=]FORMAT",
              "As for strptime: '%d/%m/%Y %H:%M'; or %s (seconds), %Q (ms), excel");
@@ -196,8 +200,16 @@ CsvOptions resolve_csv_options(const ImportFileOptions& options) {
   }
   if (options.summary_rows == "skip") csv.summary_rows = SummaryRowPolicy::kSkip;
   if (options.summary_rows == "load") csv.summary_rows = SummaryRowPolicy::kLoad;
-  if (!options.time_zone.empty())
-    csv.value_format.timestamps.time_zone = get_or_throw(parse_time_zone(options.time_zone));
+  for (const std::string& argument : options.zone_arguments) {
+    if (argument.empty()) continue;
+    const std::size_t name_size = argument.rfind('=');
+    const absl::TimeZone zone = get_or_throw(parse_time_zone(argument.substr(name_size + 1)));
+    if (name_size != std::string::npos) {
+      csv.column_zones.push_back({argument.substr(0, name_size), zone});
+    } else if (std::exchange(csv.value_format.timestamps.time_zone, zone)) {
+      throw_error(kInvalid, "--timezone takes one ZONE, and further ones only as COLUMN=ZONE");
+    }
+  }
   return csv;
 }
 

@@ -15,6 +15,7 @@ struct ImportFileOptions {
   std::vector<std::string> column_arguments;
   std::vector<std::string> id_arguments;
   std::vector<std::string> format_arguments;
+  std::vector<std::string> zone_arguments;
   std::vector<std::string> encoding_arguments;
   std::vector<std::string> header_scopes;
   std::vector<std::string> no_header_scopes;
@@ -23,7 +24,6 @@ struct ImportFileOptions {
   std::string quoted_null;
   std::string spaces;
   std::string delimiter;
-  std::string time_zone;
   std::string summary_rows;
 };
 

@@ -32,11 +32,13 @@ enum EventField : std::uint8_t {
   kProps,
   kLabel,
   kSuppressFor,
-  kIfExists
+  kIfExists,
+  kKeepTtl
 };
-using EventFields = JsonFields<10>;
-constexpr EventFields::Names kEventFieldNames = {
-    "seq", "op", "type", "from", "to", "id", "props", "label", "suppress_for", "if_exists"};
+using EventFields = JsonFields<11>;
+constexpr EventFields::Names kEventFieldNames = {"seq",          "op",        "type",    "from",
+                                                 "to",           "id",        "props",   "label",
+                                                 "suppress_for", "if_exists", "keep_ttl"};
 
 // Parses documents with buffers that the thread keeps, unless a document is large.
 class DocumentParser {
@@ -257,10 +259,15 @@ void append_event(const EventFields& fields, const Schema& schema, EventBatch& b
     if (!is_upsert(record.operation)) refuse_fields(fields, 1U << kIfExists);
     record.is_conditional = fields.get_typed_field<bool>(kIfExists, "true or false");
   }
+  bool keeps_ttl = false;
+  if (fields.has_field(kKeepTtl)) {
+    if (record.operation != Operation::kUpsertEdge) refuse_fields(fields, 1U << kKeepTtl);
+    keeps_ttl = fields.get_typed_field<bool>(kKeepTtl, "true or false");
+  }
   // Change-data-capture tools send the old values with a delete. They have no effect.
   if (!is_upsert(record.operation)) record.properties.clear();
   if (fields.has_field(kSuppressFor)) parse_suppression(fields, record);
-  resolver == nullptr ? append_event_record(record, schema, batch)
+  resolver == nullptr ? append_event_record(record, schema, batch, keeps_ttl)
                       : encode_event(record, schema, batch);
 }
 
@@ -311,10 +318,11 @@ bool convert_event_value(Scalar& value, ScalarType type) {
   return value.type == type;
 }
 
-void append_event_record(const Record& record, const Schema& schema, EventBatch& batch) {
+void append_event_record(const Record& record, const Schema& schema, EventBatch& batch,
+                         bool keeps_ttl) {
   if (is_upsert(record.operation)) {
     check_new_ids(record, schema);
-    check_required_properties(record, schema);
+    check_required_properties(record, schema, keeps_ttl);
   }
   encode_event(record, schema, batch);
 }

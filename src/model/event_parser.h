@@ -38,6 +38,7 @@ Result<EventBatch> parse_request_events(std::string_view json, const Schema& sch
 [[nodiscard]] bool convert_event_value(Scalar& value, ScalarType type);
 // `record` is that of a valid event, with other converted values and any subset of its properties.
 // Throws kInvalidEvent, after which `batch` is unusable.
-void append_event_record(const Record& record, const Schema& schema, EventBatch& batch);
+void append_event_record(const Record& record, const Schema& schema, EventBatch& batch,
+                         bool keeps_ttl = false);
 
 }  // namespace epochgraph

@@ -81,9 +81,9 @@ void check_new_ids(const Record& record, const Schema& schema) {
   check_id(record.edge_id, schema.get_edge_type(record.edge_type).name);
 }
 
-void check_required_properties(const Record& record, const Schema& schema) {
+void check_required_properties(const Record& record, const Schema& schema, bool keeps_ttl) {
   const std::vector<PropertyDefinition>& definitions = get_property_definitions(record, schema);
-  if (record.is_edge_operation() && !record.is_conditional) {
+  if (record.is_edge_operation() && !record.is_conditional && !keeps_ttl) {
     const EdgeTypeDefinition& type = schema.get_edge_type(record.edge_type);
     if (type.ttl && find_update(record.properties, type.ttl->property) == nullptr) {
       throw_error(ErrorCode::kInvalidEvent, "upsert_edge of {} must carry its ttl property {}",

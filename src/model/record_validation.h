@@ -12,8 +12,8 @@ namespace epochgraph {
 bool is_valid_upsert(const Record& record, const Schema& schema);
 
 // Throws kInvalidEvent if the upsert `record`, which a user wrote, lacks its ttl property or the
-// version of a latest_by property.
-void check_required_properties(const Record& record, const Schema& schema);
+// version of a latest_by property. With `keeps_ttl`, the event has stated that it omits the first.
+void check_required_properties(const Record& record, const Schema& schema, bool keeps_ttl = false);
 
 // `records` were valid events under a predecessor of `schema`. False if one names a dropped
 // definition or lacks a required property.

@@ -5,6 +5,7 @@
 
 #include "base/text.h"
 #include "io/posix_file_system.h"
+#include "tools/file_checksum.h"
 #include "tools/s3/s3_client.h"
 #include "tools/s3/s3_file_system.h"
 #include "tools/usage_error.h"
@@ -48,6 +49,20 @@ bool is_directory(const std::string& location) {
   // Some tools mark a prefix with an empty object.
   const auto range = catch_error([&] { return get_s3_client().read_range(object, 0, 1); });
   return (!range || range->version.size == 0) && !list_entries(location).empty();
+}
+
+std::string join_path(const std::string& directory, std::string_view name) {
+  return fmt::format("{}{}{}", directory, directory.ends_with('/') ? "" : "/", name);
+}
+
+std::uint64_t compute_file_checksum(const std::string& location) {
+  const std::size_t read_size = is_s3_location(location) ? 8 << 20 : 256 << 10;
+  const std::unique_ptr<File> file = open_for_reading(location);
+  const std::uint64_t size = get_or_throw(file->get_size());
+  FileChecksum checksum;
+  for (std::uint64_t offset = 0; offset < size; offset += read_size)
+    checksum.add_bytes(get_or_throw(file->read_at(offset, std::min(read_size, size - offset))));
+  return checksum.get_value();
 }
 
 std::vector<DirectoryEntry> list_entries(const std::string& directory) {

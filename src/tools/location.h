@@ -21,6 +21,9 @@ FileSystem& get_file_system(std::string_view location);
 std::unique_ptr<File> open_for_reading(const std::string& location);
 // Where S3 has an object and a prefix of one name, a trailing slash selects the prefix.
 bool is_directory(const std::string& location);
+std::string join_path(const std::string& directory, std::string_view name);
+// The FileChecksum of its stored bytes.
+std::uint64_t compute_file_checksum(const std::string& location);
 // Sorted by name.
 std::vector<DirectoryEntry> list_entries(const std::string& directory);
 // Durably renames the open `file` from `location` + kTemporaryFileSuffix.

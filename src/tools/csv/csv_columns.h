@@ -15,7 +15,7 @@ namespace epochgraph {
 // A directory `name=text` between an argument and its part file.
 struct PartitionValue {
   std::string name;
-  std::string text;  // Empty for null.
+  std::optional<std::string> text;  // Absent for null.
 };
 
 // One file of --nodes or --edges.

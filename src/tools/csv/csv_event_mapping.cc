@@ -31,10 +31,10 @@ bool has_unescaped_character(std::string_view text) {
 }  // namespace
 
 CsvEventMapping::CsvEventMapping(const ImportSource& source, const Schema& schema,
-                                 const CsvOptions& options, std::string_view file_start)
-    : EventMapping(source, schema, options, file_start),
-      file_start_hash_(std::hash<std::string_view>()(file_start)) {
-  check_titles(file_start.substr(0, header_.get_offset()));
+                                 const CsvOptions& options, const FileStart& start)
+    : EventMapping(source, schema, options, start),
+      file_start_hash_(std::hash<std::string_view>()(start.text)) {
+  check_titles(start.text.substr(0, header_.get_offset()));
 }
 
 void CsvEventMapping::verify_file_start(std::string_view file_start) const {
@@ -42,22 +42,18 @@ void CsvEventMapping::verify_file_start(std::string_view file_start) const {
     throw_error(kInvalid, "{} changed after it was validated", header_.get_source().path);
 }
 
-// A title lacks a valid node id, or has a single text where the file has several columns. An
-// invalid property does not make a row a title: it would be an error below the header.
+// An invalid property does not make a row a title: it would be an error below the header.
+bool CsvEventMapping::may_be_data(const std::vector<CsvCell>& cells) const {
+  return !options_.skips_titles && cells.front().text != "sep=" && has_valid_node_ids(cells);
+}
+
 void CsvEventMapping::check_titles(std::string_view text) {
-  const bool has_several_columns =
-      std::ranges::count_if(header_.get_stored_columns(),
-                            [](const CsvColumn& column) { return !column.header.empty(); }) > 1;
   std::vector<CsvCell> cells;
   CsvParser parser(text, header_.get_dialect());
   for (std::size_t offset = 0; !parser.is_at_end() && parser.parse_record(cells);
        offset = parser.get_offset()) {
     has_numeric_title_ |= has_numeric_value(cells);
-    const std::size_t value_count = cells.size() - std::ranges::count_if(cells, is_blank_cell);
-    const bool is_single_text = value_count == 1 && !has_numeric_value(cells);
-    if (options_.skips_titles || (has_several_columns && is_single_text) ||
-        cells.front().text == "sep=" || !has_valid_node_ids(cells))
-      continue;
+    if (!may_be_data(cells)) continue;
     header_.throw_at(
         1 + count_line_breaks(text.substr(0, offset)), std::nullopt,
         fmt::format("the row has valid ids, but precedes the header in line {}; pass --skip-titles "
@@ -83,11 +79,11 @@ std::uint64_t CsvEventMapping::convert_block(const RowBlock& block, std::uint64_
   CsvParser parser(block.bytes, header_.get_dialect());
   std::vector<CsvCell> cells;
   std::uint64_t row_count = 0;
-  DerivedEdgeKey key = create_edge_key();
+  CsvBlockObservations observed = create_observations();
+  DerivedEdgeKey key = create_edge_key(observations != nullptr ? &observed : nullptr);
   const auto read_value = [&](const EventField& field) {
     return parse_field(field, get_cell(cells, *field.column_index));
   };
-  CsvBlockObservations observed;
   std::optional<std::size_t> title_offset;  // Of the previous row, if it may be a title.
   std::size_t skipped_title_count = 0;      // Since the last header.
   const auto find_line = [&](std::size_t offset) {
@@ -118,6 +114,7 @@ std::uint64_t CsvEventMapping::convert_block(const RowBlock& block, std::uint64_
     if (!*is_data) {
       if (options_.loads_ambiguous_rows()) continue;
       if (header_.is_repeated_title(cells)) {
+        if (may_be_data(cells)) refuse_title(find_line(record_offset));
         // A row beyond the number of the first header's titles may be data.
         if (cells.front().text != "sep=" && observed.skipped_title_line > 0 &&
             skipped_title_count >= header_.get_skipped_record_count()) {
@@ -155,7 +152,7 @@ std::uint64_t CsvEventMapping::convert_block(const RowBlock& block, std::uint64_
     ++row_count;
   }
   if (title_offset) observed.final_title_line = find_line(*title_offset);
-  if (observations != nullptr) *observations = observed;
+  if (observations != nullptr) *observations = std::move(observed);
   return row_count;
 }
 

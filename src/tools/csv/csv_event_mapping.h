@@ -7,9 +7,9 @@ namespace epochgraph {
 
 class CsvEventMapping final : public EventMapping {
  public:
-  // `file_start` is the beginning of the file's text. `schema` and `options` outlive the mapping.
+  // `schema` and `options` outlive the mapping.
   CsvEventMapping(const ImportSource& source, const Schema& schema, const CsvOptions& options,
-                  std::string_view file_start);
+                  const FileStart& start);
 
   // Throws unless `file_start` is that of the constructor, from which the header and dialect come.
   void verify_file_start(std::string_view file_start) const;
@@ -20,6 +20,8 @@ class CsvEventMapping final : public EventMapping {
                             std::size_t end_offset) const override;
 
  private:
+  // Whether skipping `cells` as a title could lose a row, and --skip-titles does not allow it.
+  bool may_be_data(const std::vector<CsvCell>& cells) const;
   void check_titles(std::string_view text);
   // `cells` have passed check_cells. `index` is that of a loaded column.
   CsvCell get_cell(const std::vector<CsvCell>& cells, std::size_t index) const;

@@ -87,8 +87,9 @@ bool is_empty_record(const std::vector<CsvCell>& cells) {
 }
 
 CsvHeader::CsvHeader(ImportSource source, const Schema& schema, const CsvOptions& options,
-                     std::string_view file_start)
+                     const FileStart& start)
     : source_(std::move(source)), options_(options) {
+  const auto [file_start, is_whole_file] = start;
   resolve_source(schema);
   dialect_.has_quoting = options.has_quoting;
   resolve_header_declaration();
@@ -98,8 +99,9 @@ CsvHeader::CsvHeader(ImportSource source, const Schema& schema, const CsvOptions
   resolve_columns(schema);
   dialect_.has_backslash_escapes =
       options.has_backslash_escapes || source_.has_backslash_escapes ||
-      (options.has_quoting && needs_backslash_escapes(file_start.substr(size_), dialect_.delimiter,
-                                                      get_stored_columns().size()));
+      (options.has_quoting && options.detects_backslash_escapes &&
+       needs_backslash_escapes(file_start.substr(size_), dialect_.delimiter,
+                               get_stored_columns().size(), is_whole_file));
   skip_separator_line(file_start);
 }
 
@@ -131,12 +133,20 @@ void CsvHeader::resolve_columns(const Schema& schema) {
 
 // Some writers also keep a partition's column in its files.
 void CsvHeader::add_partition_columns() {
+  const auto is_target = [&](const std::string& name) {
+    return std::ranges::count(targets_, name, &PropertyDefinition::name) > 0;
+  };
   std::vector<CsvCell> names;
   for (const CsvColumn& column : columns_) names.push_back({column.header});
   for (const PartitionValue& value : source_.partition_values) {
-    if (std::ranges::count(columns_, value.name, &CsvColumn::header) > 0) continue;
+    const auto is_same_column = [&](const CsvColumn& column) {
+      // Names that differ in their spelling are two columns only if both are properties.
+      return column.header == value.name || (are_names_similar(column.header, value.name) &&
+                                             (!is_target(column.header) || !is_target(value.name)));
+    };
+    if (std::ranges::any_of(columns_, is_same_column)) continue;
     names.push_back({value.name});
-    partition_cells_.push_back({value.text});
+    partition_cells_.push_back(value.text ? CsvCell{*value.text, value.text->empty()} : CsvCell());
   }
   if (!partition_cells_.empty())
     columns_ = match_columns(names, source_, targets_, options_.column_rules);
@@ -218,6 +228,10 @@ void CsvHeader::check_neo4j_columns(std::uint64_t line, const Schema& schema) co
 
 std::optional<absl::TimeZone> CsvHeader::find_time_zone(std::size_t column_index) const {
   std::optional<absl::TimeZone> zone;
+  for (const ColumnTimeZone& entry : options_.column_zones) {
+    if (std::ranges::count(select_columns("--timezone", entry.column), column_index) > 0)
+      zone = entry.zone;
+  }
   const std::vector<std::string> options =
       absl::StrSplit(columns_[column_index].neo4j_options, ',', absl::SkipWhitespace());
   for (const std::string& option : options) {

@@ -3,6 +3,7 @@
 #pragma once
 
 #include <cstdint>
+#include <map>
 #include <optional>
 #include <string>
 #include <vector>
@@ -16,6 +17,11 @@ namespace epochgraph {
 struct ColumnTimestampFormat {
   std::string column;  // A header's name or a property.
   TimestampFormat format;
+};
+
+struct ColumnTimeZone {
+  std::string column;  // As in ColumnTimestampFormat.
+  absl::TimeZone zone;
 };
 
 struct FileEncoding {
@@ -44,8 +50,9 @@ struct CsvOptions {
   bool has_quoting = true;
   // A quoted cell may have a line break, and a pair of literal backslashes.
   bool is_quoting_confirmed = false;
-  std::optional<char> delimiter;       // Detected from the header if absent.
-  bool has_backslash_escapes = false;  // Otherwise detected from the start of each file.
+  std::optional<char> delimiter;  // Detected from the header if absent.
+  bool has_backslash_escapes = false;
+  bool detects_backslash_escapes = true;  // From the start of each file.
   QuotedNullPolicy quoted_null = QuotedNullPolicy::kRefuse;
   std::vector<HeaderDeclaration> header_declarations;
   std::optional<bool> trims_spaces;  // Around unquoted text. As in the header if absent.
@@ -56,8 +63,13 @@ struct CsvOptions {
   bool is_text_literal = false;           // Skips the checks of csv_suspect_text.h.
   SummaryRowPolicy summary_rows = SummaryRowPolicy::kRefuse;
   bool omits_null_properties = false;  // Otherwise a null clears the stored value.
+  bool keeps_stored_ttl = false;       // That includes a null in the property of a ttl.
+  bool has_legacy_ids = false;         // Parquet values become ids as in release 0.3.0.
+  // By KeyColumn::name_hash: the type as which a column of --id-from is hashed, if not its own.
+  std::map<std::uint64_t, ScalarType> key_types;
   CsvValueFormat value_format;
   std::vector<ColumnTimestampFormat> column_formats;  // Replace the formats of `value_format`.
+  std::vector<ColumnTimeZone> column_zones;           // Replace its zone.
 
   // Whether a row that may be a header, title or separator line is data instead of an error.
   bool loads_ambiguous_rows() const { return are_rows_literal || is_text_literal; }
@@ -69,11 +81,17 @@ enum class HeaderMatch : std::uint8_t {
   kAmbiguous,  // Either data, or a header with other columns, order or spelling.
 };
 
+// The beginning of a file's text.
+struct FileStart {
+  std::string_view text;
+  bool is_whole_file = false;
+};
+
 class CsvHeader {
  public:
-  // `file_start` is the beginning of the file's text. `schema` and `options` outlive this object.
+  // `schema` and `options` outlive this object.
   CsvHeader(ImportSource source, const Schema& schema, const CsvOptions& options,
-            std::string_view file_start);
+            const FileStart& start);
   // For a file that declares its columns, and has rows instead of lines.
   CsvHeader(ImportSource source, const Schema& schema, const CsvOptions& options,
             std::span<const std::string> column_names);
@@ -108,16 +126,16 @@ class CsvHeader {
   std::optional<bool> is_space_padded() const;
   // Whether no name is unquoted, so that the quotes around a value say nothing about it.
   bool is_quoted() const { return is_quoted_; }
-  // The offset of the header in `file_start`.
+  // The offset of the header in the FileStart.
   std::size_t get_offset() const { return offset_; }
-  // The size of `file_start` up to the first record after the header.
+  // The size of the FileStart up to the first record after the header.
   std::size_t get_size() const { return size_; }
   // Non-empty records above the header, such as a title.
   std::size_t get_skipped_record_count() const { return skipped_record_count_; }
 
   // The label of the nodes whose ids `column` holds, if any.
   std::optional<std::string> find_id_label(const CsvColumn& column) const;
-  // The zone that the column's Neo4j options name.
+  // The zone that the column's Neo4j options name, or else --timezone COLUMN=ZONE.
   std::optional<absl::TimeZone> find_time_zone(std::size_t column_index) const;
 
   HeaderMatch compare_with_row(const std::vector<CsvCell>& cells) const;

@@ -123,14 +123,14 @@ std::size_t find_last_record_end(std::string_view text, CsvDialect dialect) {
   return record_end;
 }
 
-bool needs_backslash_escapes(std::string_view text, char delimiter, std::size_t column_count) {
+bool needs_backslash_escapes(std::string_view text, char delimiter, std::size_t column_count,
+                             bool is_whole_file) {
   if (text.find(R"(\")") == kNotFound) return false;
-  const CsvDialect escaping{delimiter, true};
-  // The last record may be cut off.
-  if (!are_records_valid(text, escaping, column_count))
-    text = text.substr(0, find_last_record_end(text, escaping));
-  return are_records_valid(text, escaping, column_count) &&
-         !are_records_valid(text, {delimiter}, column_count);
+  const auto is_valid = [&](CsvDialect dialect) {
+    const std::size_t size = is_whole_file ? text.size() : find_last_record_end(text, dialect);
+    return are_records_valid(text.substr(0, size), dialect, column_count);
+  };
+  return is_valid({delimiter, true}) && !is_valid({delimiter});
 }
 
 std::uint64_t count_line_breaks(std::string_view text) {

@@ -51,8 +51,10 @@ class CsvParser {
 // follows.
 std::size_t find_last_record_end(std::string_view text, CsvDialect dialect);
 // Whether the whole records of `text` are malformed without backslash escapes, and valid with them.
-// A value beyond `column_count` cells makes a record malformed.
-bool needs_backslash_escapes(std::string_view text, char delimiter, std::size_t column_count);
+// A value beyond `column_count` cells makes a record malformed. Unless `is_whole_file`, the last
+// record may be cut off, and counts against neither dialect.
+bool needs_backslash_escapes(std::string_view text, char delimiter, std::size_t column_count,
+                             bool is_whole_file);
 std::uint64_t count_line_breaks(std::string_view text);
 // Removes spaces, tabs and no-break spaces from both ends.
 std::string_view trim_spaces(std::string_view text);

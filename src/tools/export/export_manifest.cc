@@ -2,23 +2,39 @@
 
 #include "base/json_writer.h"
 #include "base/text.h"
+#include "tools/file_checksum.h"
 #include "tools/json_document.h"
 #include "tools/location.h"
+#include "tools/parallel_tasks.h"
 
 namespace epochgraph {
 namespace {
 
-constexpr std::uint64_t kFormatVersion = 1;
+// Version 1, that of 0.3.0, has no checksums.
+constexpr std::uint64_t kFormatVersion = 2;
 
-std::string join_path(const std::string& directory, std::string_view name) {
-  return fmt::format("{}{}{}", directory, directory.ends_with('/') ? "" : "/", name);
+// It covers the values, so a program may indent the manifest.
+std::string compute_manifest_checksum(const JsonDocument& document) {
+  FileChecksum checksum;
+  const simdjson::dom::object fields = document.get_root();
+  for (const auto [key, value] : fields) {
+    if (key != "checksum") checksum.add_bytes(fmt::format("{}:{}", key, simdjson::minify(value)));
+  }
+  return format_checksum(checksum.get_value());
 }
 
 ExportManifest parse_manifest(const std::string& path, const std::string& text) {
   const JsonDocument document(text);
-  if (const std::uint64_t version = document["format_version"]; version != kFormatVersion) {
-    throw_error(ErrorCode::kInvalidRequest, "{}: format version is {}; this build reads version {}",
-                path, version, kFormatVersion);
+  const std::uint64_t version = document["format_version"];
+  if (version == 0 || version > kFormatVersion) {
+    throw_error(ErrorCode::kInvalidRequest,
+                "{}: format version is {}; this build reads versions 1 to {}", path, version,
+                kFormatVersion);
+  }
+  if (const std::string checksum = get_text(document["checksum"]);
+      (version > 1 || !checksum.empty()) && checksum != compute_manifest_checksum(document)) {
+    throw_error(ErrorCode::kDataLoss, "{} does not match its checksum: it is damaged or edited",
+                path);
   }
   ExportManifest manifest{get_text(document["format"]), document["epoch"],
                           get_text(document["epoch_time"]), simdjson::minify(document["schema"])};
@@ -34,7 +50,8 @@ ExportManifest parse_manifest(const std::string& path, const std::string& text) 
     manifest.files.push_back({{file_path, get_text(file[from_label.empty() ? "label" : "type"]),
                                from_label, get_text(file["to"])},
                               file["row_count"],
-                              file["byte_count"]});
+                              file["byte_count"],
+                              get_text(file["checksum"])});
   }
   return manifest;
 }
@@ -58,7 +75,7 @@ std::string format_export_manifest(const ExportManifest& manifest) {
   for (const auto& [stream, position] : manifest.positions)
     writer.write_key(stream).write_unsigned(position);
   writer.end_object().write_key("files").begin_array();
-  for (const auto& [source, row_count, byte_count] : manifest.files) {
+  for (const auto& [source, row_count, byte_count, checksum] : manifest.files) {
     writer.begin_object().write_key("path").write_string(source.path);
     writer.write_key(source.is_edge_file() ? "type" : "label").write_string(source.name);
     if (source.is_edge_file()) {
@@ -66,9 +83,12 @@ std::string format_export_manifest(const ExportManifest& manifest) {
       writer.write_key("to").write_string(source.to_label);
     }
     writer.write_key("row_count").write_unsigned(row_count);
-    writer.write_key("byte_count").write_unsigned(byte_count).end_object();
+    writer.write_key("byte_count").write_unsigned(byte_count);
+    writer.write_key("checksum").write_string(checksum).end_object();
   }
-  writer.end_array().end_object();
+  writer.end_array();
+  const std::string checksum = compute_manifest_checksum(JsonDocument(json + '}'));
+  writer.write_key("checksum").write_string(checksum).end_object();
   return json + '\n';
 }
 
@@ -97,6 +117,23 @@ ExportManifest read_export_manifest(const std::string& directory) {
   return manifest;
 }
 
+void verify_export_checksums(const std::string& directory, const ExportManifest& manifest,
+                             std::size_t thread_count) {
+  std::atomic<std::size_t> next_index = 0;
+  run_parallel_steps(thread_count, [&](std::size_t /*thread_index*/) {
+    const std::size_t index = next_index++;
+    if (index >= manifest.files.size()) return false;
+    const ExportedFile& file = manifest.files[index];
+    if (file.checksum.empty()) return true;
+    const std::string path = join_path(directory, file.source.path);
+    const std::string checksum = format_checksum(compute_file_checksum(path));
+    if (checksum == file.checksum) return true;
+    throw_error(ErrorCode::kDataLoss,
+                "{} is damaged: its checksum is {}, but the manifest lists {}", path, checksum,
+                file.checksum);
+  });
+}
+
 std::vector<ImportSource> list_export_sources(const std::string& directory,
                                               const ExportManifest& manifest) {
   std::vector<ImportSource> sources;
@@ -109,6 +146,7 @@ std::vector<ImportSource> list_export_sources(const std::string& directory,
 CsvOptions make_export_options() {
   return {.is_quoting_confirmed = true,
           .delimiter = ',',
+          .detects_backslash_escapes = false,
           .header_declarations = {{"", true}},
           .trims_spaces = false,
           .are_rows_literal = true,

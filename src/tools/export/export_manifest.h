@@ -15,6 +15,7 @@ struct ExportedFile {
   ImportSource source;  // Its path is relative to the export.
   std::uint64_t row_count = 0;
   std::uint64_t byte_count = 0;
+  std::string checksum;  // Its FileChecksum in hexadecimal; empty in an export of 0.3.0.
 };
 
 struct ExportManifest {
@@ -31,6 +32,8 @@ struct ExportManifest {
 std::string format_export_manifest(const ExportManifest& manifest);
 // Also checks that each file exists and has its size.
 ExportManifest read_export_manifest(const std::string& directory);
+void verify_export_checksums(const std::string& directory, const ExportManifest& manifest,
+                             std::size_t thread_count);
 
 std::vector<ImportSource> list_export_sources(const std::string& directory,
                                               const ExportManifest& manifest);

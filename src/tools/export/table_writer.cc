@@ -107,6 +107,7 @@ void TableWriter::append_csv_row() {
 void TableWriter::write_bytes(std::string_view bytes) {
   get_or_throw(file_->write_at(summary_.byte_count, bytes));
   summary_.byte_count += bytes.size();
+  checksum_.add_bytes(bytes);
 }
 
 void TableWriter::flush_rows() {
@@ -120,6 +121,7 @@ ExportedFile TableWriter::commit_file() {
   if (parquet_writer_) parquet_writer_->write_footer();
   commit_temporary_file(*file_, path_);
   file_.reset();
+  summary_.checksum = format_checksum(checksum_.get_value());
   return summary_;
 }
 

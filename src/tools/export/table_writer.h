@@ -7,6 +7,7 @@
 #include "io/file_system.h"
 #include "model/record.h"
 #include "tools/export/export_manifest.h"
+#include "tools/file_checksum.h"
 #include "tools/parquet/parquet_file.h"
 
 namespace epochgraph {
@@ -33,6 +34,7 @@ class TableWriter {
   void write_bytes(std::string_view bytes);
 
   ExportedFile summary_;
+  FileChecksum checksum_;
   std::string path_;
   std::size_t key_count_ = 0;
   std::vector<std::optional<std::size_t>> column_indexes_;  // Of each property that is not hidden.

@@ -37,7 +37,7 @@ bool BulkImport::begin_import(bool is_online) {
     }
     if (load_.is_committed())
       ImportStreams(fetch_accepted_seqs(client_, retry_duration_)).refuse_writes_after_shards();
-    load_.set_record_stream(identity_.format_shard_record(shard_.index));
+    load_.set_record_stream(get_run_stream());
     return true;
   }
   if (is_online || files_.get_row_count() < kMinBulkRowCount) {
@@ -45,7 +45,7 @@ bool BulkImport::begin_import(bool is_online) {
     return false;
   }
   // An empty cluster has no earlier run.
-  if (!load_.begin_load(identity_.format_run_stream(1)) || load_.is_committed()) {
+  if (!load_.begin_load(get_run_stream()) || load_.is_committed()) {
     load_.wait_for_other_load({});
     return false;
   }

@@ -20,6 +20,11 @@ class BulkImport {
   bool begin_import(bool is_online);
   // Returns the epoch from which the rows of all shards are visible.
   Epoch load_rows();
+  // The stream that shows the files' run once it is committed.
+  std::string get_run_stream() const {
+    return is_sharded_ ? identity_.format_shard_record(shard_.index)
+                       : identity_.format_run_stream(1);
+  }
 
  private:
   void send_runs();

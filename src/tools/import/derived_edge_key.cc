@@ -12,19 +12,26 @@ void append_text(std::string_view text, std::string& encoded_values) {
 
 }  // namespace
 
-DerivedEdgeKey::DerivedEdgeKey(std::string_view edge_set_name)
-    : edge_set_hash_(XXH3_64bits(edge_set_name.data(), edge_set_name.size())) {}
+DerivedEdgeKey::DerivedEdgeKey(std::string_view edge_set_name, std::span<KeySpellings> spellings)
+    : edge_set_hash_(XXH3_64bits(edge_set_name.data(), edge_set_name.size())),
+      spellings_(spellings) {}
 
 void DerivedEdgeKey::set_endpoints(const Scalar& from_id, const Scalar& to_id) {
   encoded_values_.clear();
-  add_value(from_id);
-  add_value(to_id);
+  encode_value(from_id);
+  encode_value(to_id);
   endpoint_bytes_ = encoded_values_.size();
+  value_count_ = 0;
+}
+
+void DerivedEdgeKey::add_value(const Scalar& value) {
+  if (!spellings_.empty()) spellings_[value_count_++].add_text(value.text);
+  encode_value(value);
 }
 
 // The encoding omits the type, so that the text 17 of a skipped column equals the int 17.
 // The empty string equals null, because a writer that quotes every cell writes null as `""`.
-void DerivedEdgeKey::add_value(const Scalar& value) {
+void DerivedEdgeKey::encode_value(const Scalar& value) {
   if (value.is_null() || (value.type == ScalarType::kString && value.text.empty())) {
     encoded_values_ += '-';
   } else if (value.type == ScalarType::kString) {

@@ -4,9 +4,11 @@
 
 #include <array>
 #include <cstdint>
+#include <span>
 #include <string>
 
 #include "model/scalar.h"
+#include "tools/import/key_spellings.h"
 
 namespace epochgraph {
 
@@ -16,7 +18,8 @@ using EdgeDigest = std::array<std::uint64_t, 2>;
 class DerivedEdgeKey {
  public:
   // `edge_set_name` identifies the edge type and the labels of the endpoints.
-  explicit DerivedEdgeKey(std::string_view edge_set_name);
+  // `spellings` is empty, or has an element for each value of a key, and outlives this object.
+  explicit DerivedEdgeKey(std::string_view edge_set_name, std::span<KeySpellings> spellings = {});
 
   // Discards the previous row's values.
   void set_endpoints(const Scalar& from_id, const Scalar& to_id);
@@ -28,7 +31,11 @@ class DerivedEdgeKey {
   EdgeDigest compute_digest() const;
 
  private:
+  void encode_value(const Scalar& value);
+
   const std::uint64_t edge_set_hash_;
+  const std::span<KeySpellings> spellings_;
+  std::size_t value_count_ = 0;
   std::string encoded_values_;
   std::size_t endpoint_bytes_ = 0;
 };

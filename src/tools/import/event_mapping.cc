@@ -1,6 +1,7 @@
 #include "tools/import/event_mapping.h"
 
 #include <fmt/format.h>
+#include <xxhash.h>
 
 #include <algorithm>
 
@@ -44,6 +45,7 @@ void EventMapping::plan_event_fields() {
     if (!column_index && !is_key) continue;
     EventField& field = fields_.emplace_back(EventField{
         format_json_string(target.name) + ":", column_index, target.type, is_key, max_text_bytes});
+    field.is_id_part = is_key;
     if (is_key) {
       const bool is_endpoint = target.name != "id";
       field.prefix = std::exchange(prefix, is_endpoint ? "}" : "") + "," + field.prefix;
@@ -59,7 +61,8 @@ void EventMapping::plan_event_fields() {
       field.is_order_property = std::ranges::count(header_.get_order_columns(), *column_index) > 0;
       continue;
     }
-    field.is_null_omitted = column_index != header_.find_ttl_column();
+    field.is_null_omitted = true;
+    field.is_ttl = column_index == header_.find_ttl_column();
     if (target.merge_rule == MergeRule::kLatestBy) {
       field.order_column_index =
           header_.find_column(targets[header_.get_key_count() + target.order_property.value].name);
@@ -84,16 +87,40 @@ CsvValueFormat EventMapping::select_value_format(std::size_t column_index) const
 
 void EventMapping::plan_id_fields() {
   for (const std::size_t column_index : header_.get_id_columns()) {
-    const auto field =
+    const auto property =
         std::ranges::find(fields_, std::optional(column_index), &EventField::column_index);
-    id_fields_.push_back(field != fields_.end() ? *field
-                                                : EventField{.column_index = column_index,
-                                                             .type = ScalarType::kString,
-                                                             .max_text_bytes = SIZE_MAX,
-                                                             .format = options_.value_format});
+    EventField field = property != fields_.end()
+                           ? *property
+                           : EventField{.column_index = column_index,
+                                        .type = ScalarType::kString,
+                                        .format = select_value_format(column_index)};
+    if (const auto entry = options_.key_types.find(hash_column_name(column_index));
+        entry != options_.key_types.end()) {
+      field.type = entry->second;
+    }
+    field.max_text_bytes = SIZE_MAX;
     // A key of one column is an id under another name.
-    id_fields_.back().is_id_text = header_.get_id_columns().size() == 1;
+    field.is_id_text = header_.get_id_columns().size() == 1;
+    field.is_id_part = true;
+    field.key_index = id_fields_.size();
+    id_fields_.push_back(std::move(field));
   }
+}
+
+std::uint64_t EventMapping::hash_column_name(std::size_t column_index) const {
+  const CsvColumn& column = header_.get_columns()[column_index];
+  const std::string name = normalize_name(column.header.empty() ? column.name : column.header);
+  const std::string text = fmt::format("{}:{}", header_.get_source().name,
+                                       name.empty() ? fmt::format("#{}", column_index + 1) : name);
+  return XXH3_64bits(text.data(), text.size());
+}
+
+std::vector<KeyColumn> EventMapping::list_key_columns() const {
+  std::vector<KeyColumn> columns;
+  columns.reserve(id_fields_.size());
+  for (const EventField& field : id_fields_)
+    columns.push_back({hash_column_name(*field.column_index), *field.column_index, field.type});
+  return columns;
 }
 
 // DuckDB 1 writes a null as NULL, and other programs write that text so.
@@ -116,9 +143,14 @@ void EventMapping::refuse_title(std::uint64_t line) const {
                    "--literal-rows if it is data");
 }
 
-DerivedEdgeKey EventMapping::create_edge_key() const {
+CsvBlockObservations EventMapping::create_observations() const {
+  return {.key_spellings = std::vector<KeySpellings>(id_fields_.size())};
+}
+
+DerivedEdgeKey EventMapping::create_edge_key(CsvBlockObservations* observed) const {
   const ImportSource& source = header_.get_source();
-  return DerivedEdgeKey(fmt::format("{}:{}:{}", source.name, source.from_label, source.to_label));
+  return DerivedEdgeKey(fmt::format("{}:{}:{}", source.name, source.from_label, source.to_label),
+                        observed != nullptr ? observed->key_spellings : std::span<KeySpellings>());
 }
 
 // append_event has already validated the endpoints, which are the first two fields.
@@ -163,11 +195,15 @@ Status EventMapping::append_event(std::uint64_t seq, ValueReader read_value, Der
 Status EventMapping::append_properties(ValueReader read_value, std::string& events,
                                        std::size_t& column_index) const {
   bool has_properties = false;
+  bool lacks_ttl = false;
   for (const EventField& field : std::span(fields_).subspan(header_.get_key_count())) {
     column_index = *field.column_index;
     const Result<Scalar> value = read_value(field);
     RETURN_IF_ERROR(value);
-    if (field.is_null_omitted && value->is_null()) continue;
+    if (field.is_null_omitted && value->is_null() && (!field.is_ttl || options_.keeps_stored_ttl)) {
+      lacks_ttl |= field.is_ttl;
+      continue;
+    }
     if (field.order_column_index) {
       column_index = *field.order_column_index;
       const Result<Scalar> order = read_value(
@@ -183,6 +219,7 @@ Status EventMapping::append_properties(ValueReader read_value, std::string& even
     append_json_value(*value, events);
   }
   if (has_properties) events += '}';
+  if (lacks_ttl) events += R"(,"keep_ttl":true)";
   events += "}\n";
   return {};
 }

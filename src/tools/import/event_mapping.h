@@ -40,6 +40,17 @@ struct CsvBlockObservations {
   bool starts_with_header = false;
   std::uint64_t skipped_title_line = 0;  // A repeated title that no header follows in the block.
   std::uint64_t final_title_line = 0;    // The last row, if CsvHeader::may_be_title.
+  bool has_changed_value = false;        // Release 0.3.0 read a value differently.
+  std::optional<std::size_t> changed_id_column;  // Has such a value that is part of an id.
+  std::vector<KeySpellings> key_spellings;       // Of each column of --id-from.
+};
+
+// A column of --id-from.
+struct KeyColumn {
+  std::uint64_t name_hash = 0;  // Of the edge type and the header, which no schema change alters.
+  std::size_t column_index = 0;
+  ScalarType type = ScalarType::kString;
+  KeySpellings spellings;
 };
 
 // Receives each row with a derived id. `offset` identifies the row for count_lines.
@@ -60,6 +71,8 @@ class EventMapping {
   virtual std::uint64_t count_lines(const RowBlock& block, std::size_t begin_offset,
                                     std::size_t end_offset) const = 0;
   [[noreturn]] void refuse_title(std::uint64_t line) const;
+  // Without their spellings.
+  std::vector<KeyColumn> list_key_columns() const;
 
  protected:
   // One value of an event, and the JSON text before it.
@@ -72,6 +85,9 @@ class EventMapping {
     CsvValueFormat format;
     bool is_order_property = false;
     bool is_id_text = false;
+    bool is_id_part = false;               // A key, or one of `id_fields_`.
+    std::optional<std::size_t> key_index;  // In `id_fields_`.
+    bool is_ttl = false;
     // Both are set only with CsvOptions::omits_null_properties. The second is that of latest_by.
     bool is_null_omitted = false;
     std::optional<std::size_t> order_column_index;
@@ -89,7 +105,9 @@ class EventMapping {
     check_partition_cells();
   }
 
-  DerivedEdgeKey create_edge_key() const;
+  CsvBlockObservations create_observations() const;
+  // `observed` is null or from create_observations, and outlives the key.
+  DerivedEdgeKey create_edge_key(CsvBlockObservations* observed) const;
   // On failure, sets `column_index`.
   Status append_event(std::uint64_t seq, ValueReader read_value, DerivedEdgeKey& key,
                       std::string& events, std::size_t& column_index) const;
@@ -103,6 +121,7 @@ class EventMapping {
  private:
   void plan_event_fields();
   void plan_id_fields();
+  std::uint64_t hash_column_name(std::size_t column_index) const;
   void check_partition_cells() const;
   CsvValueFormat select_value_format(std::size_t column_index) const;
   Status check_suspect_text(const CsvCell& cell, bool is_id) const;

@@ -11,6 +11,7 @@
 
 #include "tools/csv/csv_event_mapping.h"
 #include "tools/event_sender.h"
+#include "tools/file_checksum.h"
 #include "tools/import/block_reader.h"
 #include "tools/import/option_checks.h"
 #include "tools/import/part_files.h"
@@ -31,6 +32,21 @@ std::string select_encoding(const CsvOptions& options, const ImportSource& part)
     if (part.is_in_scope(entry.scope)) encoding = entry.encoding;
   }
   return encoding;
+}
+
+std::vector<std::string> list_summed_properties(const CsvHeader& header) {
+  std::vector<std::string> names;
+  for (const PropertyDefinition& target : header.get_targets()) {
+    if (target.merge_rule == MergeRule::kSum && header.find_column(target.name))
+      names.push_back(target.name);
+  }
+  return names;
+}
+
+// Release 0.3.0 skipped the first kind of directory, and read a null for the second.
+bool has_changed_directory(const ImportSource& source) {
+  return (!source.directory.empty() && source.path.find("/__NULL__/") != std::string::npos) ||
+         std::ranges::count(source.partition_values, "", &PartitionValue::text) > 0;
 }
 
 }  // namespace
@@ -86,11 +102,14 @@ void ImportFiles::add_file(const ImportSource& source, const Schema& schema) {
   std::string file_start;
   InputFile text_file(source.path, source.encoding, std::move(file));
   text_file.read_text(kImportBlockBytes, file_start);
-  if (std::string rest; find_last_line(file_start).empty() && !text_file.read_text(1, rest)) {
+  std::string rest;
+  const bool is_whole_file = !text_file.read_text(1, rest);
+  if (is_whole_file && find_last_line(file_start).empty()) {
     fmt::print(stderr, "note: {} is empty\n", source.path);
     return;
   }
-  mappings_.push_back(std::make_unique<CsvEventMapping>(source, schema, options_, file_start));
+  mappings_.push_back(std::make_unique<CsvEventMapping>(source, schema, options_,
+                                                        FileStart{file_start, is_whole_file}));
   file_sizes_.push_back(file_size);
   if (const std::size_t count = mappings_.back()->get_header().get_skipped_record_count())
     fmt::print(stderr, "note: {}: skipping {} rows above the header\n", source.path, count);
@@ -147,6 +166,7 @@ void ImportFiles::validate_rows() {
     std::vector<std::uint64_t> hashes;
     const auto add_edge = [&](const EdgeDigest& digest, std::size_t /*offset*/) {
       hashes.push_back(digest[0]);
+      summary.id_checksum += digest[0];
     };
     summary.row_count = mappings_[task.file_index]->convert_block(task.block, 1, events, add_edge,
                                                                   &summary.observations);
@@ -156,7 +176,7 @@ void ImportFiles::validate_rows() {
     progress.add_progress(task.stored_bytes, summary.row_count);
     const std::lock_guard lock(mutex);
     blocks_.resize(std::max(blocks_.size(), task.index + 1));
-    blocks_[task.index] = summary;
+    blocks_[task.index] = std::move(summary);
   });
 
   check_observations();
@@ -246,19 +266,48 @@ void ImportFiles::check_observations() const {
 
 std::optional<std::string> ImportFiles::find_summed_property() const {
   for (const std::unique_ptr<EventMapping>& mapping : mappings_) {
-    for (const PropertyDefinition& target : mapping->get_header().get_targets()) {
-      if (target.merge_rule == MergeRule::kSum && mapping->get_header().find_column(target.name))
-        return target.name;
-    }
+    const std::vector<std::string> names = list_summed_properties(mapping->get_header());
+    if (!names.empty()) return names.front();
   }
   return std::nullopt;
 }
 
 std::string ImportFiles::compute_fingerprint() const {
-  std::vector<std::uint64_t> hashes;
-  hashes.reserve(blocks_.size());
-  for (const BlockSummary& block : blocks_) hashes.push_back(block.event_hash);
-  return fmt::format("{:016x}", XXH3_64bits(hashes.data(), hashes.size() * sizeof(std::uint64_t)));
+  FileChecksum checksum;
+  for (const BlockSummary& block : blocks_) checksum.add_word(block.event_hash);
+  return format_checksum(checksum.get_value());
+}
+
+std::vector<FileSummary> ImportFiles::summarize_files() const {
+  std::vector<FileSummary> files;
+  FileChecksum prefix_checksum;
+  auto block = blocks_.begin();
+  for (std::size_t file_index = 0; file_index < mappings_.size(); ++file_index) {
+    const CsvHeader& header = get_header(file_index);
+    FileSummary file{.header = &header,
+                     .summed_properties = list_summed_properties(header),
+                     .key_columns = mappings_[file_index]->list_key_columns(),
+                     .has_changed_value = has_changed_directory(header.get_source())};
+    FileChecksum checksum;
+    for (; block != blocks_.end() && block->file_index == file_index; ++block) {
+      const CsvBlockObservations& observed = block->observations;
+      file.row_count += block->row_count;
+      file.id_checksum += block->id_checksum;
+      file.has_changed_value |= observed.has_changed_value;
+      if (!file.changed_id_column) file.changed_id_column = observed.changed_id_column;
+      for (std::size_t index = 0; index < file.key_columns.size(); ++index)
+        file.key_columns[index].spellings.add_spellings(observed.key_spellings[index]);
+      checksum.add_word(block->event_hash);
+      prefix_checksum.add_word(block->event_hash);
+    }
+    // A typed column has its own spelling also in values such as 1e+20.
+    for (KeyColumn& column : file.key_columns)
+      column.spellings.contradicted_spellings &= ~column.spellings.typed_spellings;
+    file.fingerprint = format_checksum(checksum.get_value());
+    file.prefix_fingerprint = format_checksum(prefix_checksum.get_value());
+    if (file.row_count > 0) files.push_back(std::move(file));
+  }
+  return files;
 }
 
 void ImportFiles::produce_events(std::uint64_t first_seq,

@@ -26,6 +26,20 @@ struct ImportedEvents {
   bool is_last_of_group = true;
 };
 
+// What validation has shown of one file. It points into its ImportFiles.
+struct FileSummary {
+  const CsvHeader* header = nullptr;
+  std::uint64_t row_count = 0;
+  std::vector<std::string> summed_properties;
+  std::vector<KeyColumn> key_columns;
+  std::uint64_t id_checksum = 0;   // Of the ids from --id-from, with their endpoints.
+  bool has_changed_value = false;  // These two are as in CsvBlockObservations.
+  std::optional<std::size_t> changed_id_column;
+  // Those of an import of only this file, and of one that ends with it.
+  std::string fingerprint;
+  std::string prefix_fingerprint;
+};
+
 class ImportFiles {
  public:
   // Checks every file's header. A directory stands for its files, and an empty file is skipped.
@@ -44,6 +58,8 @@ class ImportFiles {
   std::uint64_t get_row_count() const { return row_count_; }
   // Equal for two imports exactly if they produce the same events from the same blocks.
   std::string compute_fingerprint() const;
+  // Of those with a row.
+  std::vector<FileSummary> summarize_files() const;
   // Calls `consumer` concurrently for each block with an event at or after `first_seq`. Calls
   // begin in seq order, except that one thread gets each group of `group_size` consecutive blocks.
   void produce_events(std::uint64_t first_seq,
@@ -57,6 +73,7 @@ class ImportFiles {
     std::uint64_t text_hash = 0;
     std::uint64_t event_hash = 0;
     std::uint64_t first_seq = 0;
+    std::uint64_t id_checksum = 0;
     CsvBlockObservations observations;
   };
 

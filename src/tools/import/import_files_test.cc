@@ -53,7 +53,7 @@ TEST_F(ImportFilesTest, SavedVariantsGiveTheEventsOfTheCleanFile) {
            "\xef\xbb\xbfid,full_name,limit\r\na,\"x, y\",1\r\nb,\"\",",
            "ID;Full Name;LIMIT\ra;x, y;1\r\r;;\rb;\"\";\r",
            "sep=;\r\nid;fullName;limit\r\na;x, y;1\r\nb;\"\";\r\n",
-           "\n\nCards of 2027,,\n,,\nid,full_name,limit,,\na,\"x, y\",1,,\nb,\"\",\n",
+           "\n\nCards of 2027\n,,\nid,full_name,limit,,\na,\"x, y\",1,,\nb,\"\",\n",
            "limit | id | full_name\n1 | a | x, y\n | b | \"\"\n",
            "\"id\";\"full_name\";\"limit\"\n\"a\";\"x, y\";\"1\"\n\"b\";\"\";\"\"\n", utf16}) {
     EXPECT_EQ(convert_nodes(text), expected) << text;
@@ -265,6 +265,27 @@ TEST_F(ImportFilesTest, ValidRowsAboveTheHeaderAreRefused) {
   }
 }
 
+TEST_F(ImportFilesTest, TitleThatIsAValidRowNeedsAnOption) {
+  const std::string expected = convert_nodes("id,limit\na,1\nb,2\n");
+  const char* padded_title = "Visa,\nid,limit\na,1\nb,2\n";
+  const char* repeated_title = "Visa\nid,limit\na,1\nVisa,\nid,limit\nb,2\n";
+  EXPECT_THAT(convert_nodes(padded_title), testing::ContainsRegex("line 1: .* --skip-titles"));
+  EXPECT_THAT(convert_nodes(repeated_title), HasSubstr("line 4: the row may be the title"));
+  options_.skips_titles = true;
+  EXPECT_EQ(convert_nodes(padded_title), expected);
+  EXPECT_EQ(convert_nodes(repeated_title), expected);
+}
+
+TEST_F(ImportFilesTest, RowAtTheEndOfTheSampleDoesNotSelectTheDialect) {
+  options_.is_quoting_confirmed = true;
+  const std::string padding(kImportBlockBytes, 'x');
+  for (const char* rest : {",", "\n"}) {
+    const std::string text =
+        fmt::format("full_name,id\n\"q\\\"\"{}{}\",a\n\"\\\\host\",b\n", rest, padding);
+    EXPECT_THAT(convert_nodes(text), HasSubstr(R"("id":"b","props":{"full_name":"\\\\host"})"));
+  }
+}
+
 TEST_F(ImportFilesTest, ValuesThatEqualColumnNamesAreData) {
   for (const char* text : {"id\nNL\nID\n", "id,full_name\na,ID\nb,id\n",
                            "id,full_name\nID,Idaho\nId,\n", "full_name,id\nid,a\nlimit,b\n"}) {
@@ -337,7 +358,7 @@ TEST_F(ImportFilesTest, EmptyIdIsRefusedUnderEveryOption) {
 
 TEST_F(ImportFilesTest, TitlesAndSeparatorsAreNotData) {
   const std::string expected = convert_nodes("id,full_name\na,x\nb,y\n");
-  for (const char* text : {"Cards,\nid,full_name\na,x\nCards,\nid,full_name\nb,y\n",
+  for (const char* text : {"Cards\nid,full_name\na,x\nCards\nid,full_name\nb,y\n",
                            "sep=;\nid;full_name\na;x\nsep=;\nid;full_name\nb;y\n",
                            "id,full_name\na,x\n\ufeff\"b\",y\n",
                            "| id | full_name |\n| :-- | --- |\n| a | x |\n| b | y |\n",
@@ -349,11 +370,11 @@ TEST_F(ImportFilesTest, TitlesAndSeparatorsAreNotData) {
     EXPECT_THAT(convert_nodes(text), HasSubstr("looks like a header")) << text;
   }
   EXPECT_THAT(convert_nodes("id\n-----\na\n"), HasSubstr("separator line"));
+  options_.skips_titles = true;
   EXPECT_THAT(convert_nodes("Visa,\nid,limit\na,1\nVisa,\nVisa,\nid,limit\nb,2\n"),
               HasSubstr("line 4: the row may be the title"));
   const std::string preamble = "sep=;\nCards;\nMay;\nid;full_name\n";
   EXPECT_EQ(convert_nodes(preamble + "a;x\n" + preamble + preamble + "b;y\n"), expected);
-  options_.skips_titles = true;
   for (const char* text : {"Visa\nid\na\nVisa\n", "Visa\nid\na\nVisa\nb\n"})
     EXPECT_THAT(convert_nodes(text), HasSubstr("line 4: the row may be the title"));
   for (const std::size_t line_count : {0, 1 << 20}) {

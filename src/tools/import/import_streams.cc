@@ -11,7 +11,8 @@ namespace {
 
 constexpr std::string_view kStreamPrefix = "import-";
 constexpr std::size_t kFingerprintSize = 16;
-constexpr std::string_view kStreamSuffix = "-v2";
+constexpr std::string_view kStreamSuffix = "-v3";
+constexpr std::string_view kLegacyStreamSuffix = "-v2";
 constexpr std::string_view kShardedLoadInfix = "-shards-run1";
 constexpr std::string_view kShardInfix = "-shard";
 // `backup recover` adds such a stream in place of those whose names are lost.
@@ -36,9 +37,19 @@ std::optional<std::string> find_import_suffix(std::string_view name) {
 }
 
 // Versions 0.2.0 and 0.2.1 recorded row numbers in the names of these streams.
-bool is_record_stream(const std::string& name) {
+bool is_row_number_stream(const std::string& name) {
   return name.starts_with("import-rows-v1-") || name.starts_with("import-rows-file-v1-") ||
          name.starts_with("import-rows-period-v1-");
+}
+
+bool is_record_stream(const std::string& name) {
+  return is_row_number_stream(name) ||
+         (find_import_suffix(name) &&
+          name.find(kRecordInfix) == kStreamPrefix.size() + kFingerprintSize);
+}
+
+bool has_known_suffix(std::string_view suffix) {
+  return suffix.starts_with(kStreamSuffix) || suffix.starts_with(kLegacyStreamSuffix);
 }
 
 bool is_sharded_load_stream(std::string_view name) {
@@ -50,7 +61,7 @@ bool is_sharded_load_stream(std::string_view name) {
 
 bool is_import_of_earlier_release(const std::string& name) {
   const std::optional<std::string> suffix = find_import_suffix(name);
-  return suffix ? !suffix->starts_with(kStreamSuffix) : is_record_stream(name);
+  return suffix ? !has_known_suffix(*suffix) : is_row_number_stream(name);
 }
 
 std::string format_change_suffix(std::uint64_t change_count) {
@@ -75,11 +86,16 @@ std::string ImportIdentity::format_shard_record(std::uint32_t shard_index) const
 
 bool is_shard_record(const std::string& name) {
   const std::string suffix = find_import_suffix(name).value_or("");
-  return suffix.starts_with(kStreamSuffix) && suffix.find(kShardInfix) != std::string::npos;
+  return has_known_suffix(suffix) && suffix.find(kShardInfix) != std::string::npos;
 }
 
 bool is_import_stream(const std::string& name) {
   return find_import_suffix(name) || is_record_stream(name) || is_sharded_load_stream(name);
+}
+
+bool may_be_legacy_import(const std::string& name) {
+  return find_import_suffix(name).value_or("").starts_with(kLegacyStreamSuffix) ||
+         name.starts_with(kRecoveredStreamPrefix);
 }
 
 AcceptedSeqs fetch_accepted_seqs(ApiClient& client, Duration retry_duration) {
@@ -127,7 +143,7 @@ void ImportStreams::refuse_earlier_releases() const {
 
 void ImportStreams::refuse_writes_after_shards() const {
   for (const auto& [name, accepted_seq] : accepted_seqs_) {
-    if (is_sharded_load_stream(name) || is_shard_record(name)) continue;
+    if (is_sharded_load_stream(name) || is_shard_record(name) || is_record_stream(name)) continue;
     throw_error(ErrorCode::kInvalidRequest,
                 "the sharded import is complete, and the stream {} has written since, so "
                 "--shard-count loads nothing; omit it to import through the log",
@@ -138,21 +154,34 @@ void ImportStreams::refuse_writes_after_shards() const {
 std::vector<ImportStreams::Run> ImportStreams::list_runs(const ImportIdentity& import) const {
   const std::string prefix = fmt::format("{}{}-run", kStreamPrefix, import.fingerprint);
   std::vector<Run> runs;
-  for (const auto& [name, accepted_seq] : accepted_seqs_) {
-    if (!name.starts_with(prefix) || is_import_of_earlier_release(name)) continue;
+  for (auto entry = accepted_seqs_.lower_bound(prefix);
+       entry != accepted_seqs_.end() && entry->first.starts_with(prefix); ++entry) {
+    const auto& [name, accepted_seq] = *entry;
+    if (is_import_of_earlier_release(name)) continue;
     Run& run = runs.emplace_back(Run{.stream = name});
     std::from_chars(name.data() + prefix.size(), name.data() + name.size(), run.number);
     run.is_complete = is_shard_record(name) || accepted_seq >= import.row_count;
-    run.has_current_schema =
-        name.substr(0, name.find(kShardInfix)) == import.format_run_stream(run.number);
+    const std::string suffix =
+        find_import_suffix(name).value_or(std::string(kStreamSuffix)).substr(kStreamSuffix.size());
+    run.has_current_schema = suffix.substr(0, suffix.find(kShardInfix)) ==
+                             format_change_suffix(import.destructive_change_count);
   }
   std::ranges::stable_sort(runs, {}, &Run::number);
   return runs;
 }
 
-std::optional<std::string> ImportStreams::find_unidentified_import() const {
+std::vector<std::string> ImportStreams::list_run_streams(const std::string& fingerprint) const {
+  std::vector<std::string> streams;
+  for (const Run& run : list_runs({fingerprint})) streams.push_back(run.stream);
+  return streams;
+}
+
+std::optional<std::string> ImportStreams::find_unidentified_import(
+    const ImportIdentity& import) const {
   for (const auto& [name, accepted_seq] : accepted_seqs_) {
-    if (is_import_of_earlier_release(name) || name.starts_with(kRecoveredStreamPrefix)) return name;
+    if (is_import_of_earlier_release(name) || name.starts_with(kRecoveredStreamPrefix) ||
+        (import.has_changed_value && may_be_legacy_import(name)))
+      return name;
   }
   return std::nullopt;
 }
@@ -169,7 +198,7 @@ std::size_t ImportStreams::choose_summed_run(const ImportIdentity& import,
   }
   if (!runs.empty() && runs.back().is_complete) return runs.size();
   const std::size_t run = std::max<std::size_t>(runs.size(), 1);
-  if (const std::optional<std::string> name = find_unidentified_import()) {
+  if (const std::optional<std::string> name = find_unidentified_import(import)) {
     throw_error(ErrorCode::kInvalidRequest,
                 "the files add to the sum {}, and the stream {} does not record whether it has "
                 "loaded them; pass --run {} if it has not",
@@ -202,7 +231,8 @@ ImportStreams::Choice ImportStreams::choose_run(const ImportIdentity& import,
     if (!is_record_stream(name)) event_count += accepted_seq;
   }
   for (const Run& run : runs) {
-    if (run.stream == import.format_run_stream(event_count - get_accepted_seq(run.stream) + 1))
+    if (run.has_current_schema && !is_shard_record(run.stream) &&
+        run.number == event_count - get_accepted_seq(run.stream) + 1)
       return {run.stream, runs.size()};
   }
   return {import.format_run_stream(event_count + 1), runs.size() + 1};

@@ -1,11 +1,12 @@
 // What the cluster's streams record of earlier imports. Errors are thrown as ErrorException.
 //
-// Each run of an import loads its events as the stream import-FINGERPRINT-runN-v2[-cC]. N increases
+// Each run of an import loads its events as the stream import-FINGERPRINT-runN-v3[-cC]. N increases
 // from run to run, and is at most 1 plus the number of events that all other streams had at its
-// start. C is the schema's destructive_change_count, unless that is 0. Releases up to 0.2.1 wrote
-// other suffixes.
+// start. C is the schema's destructive_change_count, unless that is 0. Release 0.3.0 wrote -v2, and
+// earlier ones other suffixes.
 // Shards load as one stream, import-COUNT-shards-run1[-cC]. Its commit records the files of
-// shard I as a complete run: import-FINGERPRINT-run1-v2[-cC]-shardI gets the position 1.
+// shard I as a complete run: import-FINGERPRINT-run1-v3[-cC]-shardI gets the position 1.
+// The streams import-HASH-0-v3-record-TEXT hold what import_records.h describes.
 #pragma once
 
 #include <cstdint>
@@ -25,6 +26,7 @@ struct ImportIdentity {
   std::uint64_t destructive_change_count = 0;
   // The name of a property with the rule `sum` that a column adds to, if there is one.
   std::optional<std::string> summed_property;
+  bool has_changed_value = false;  // Release 0.3.0 gave the same files another fingerprint.
 
   std::string format_run_stream(std::uint64_t number) const;
   std::string format_sharded_load_stream(std::uint32_t shard_count) const;
@@ -33,6 +35,11 @@ struct ImportIdentity {
 
 // True for the streams of an import's events and of its records.
 bool is_import_stream(const std::string& name);
+
+// Whether release 0.3.0 has written the stream, or `backup recover` may have lost one that it has.
+bool may_be_legacy_import(const std::string& name);
+
+inline constexpr std::string_view kRecordInfix = "-0-v3-record-";
 
 using AcceptedSeqs = std::map<std::string, std::uint64_t>;  // By stream; none is 0.
 
@@ -59,6 +66,9 @@ class ImportStreams {
   // run. Files that add to a sum get a further run only as `requested_run`.
   Choice choose_run(const ImportIdentity& import, std::optional<std::size_t> requested_run) const;
   std::uint64_t get_accepted_seq(const std::string& stream) const;
+  const AcceptedSeqs& get_accepted_seqs() const { return accepted_seqs_; }
+  // The streams of the runs with `fingerprint`, in their order.
+  std::vector<std::string> list_run_streams(const std::string& fingerprint) const;
 
  private:
   struct Run {
@@ -71,7 +81,7 @@ class ImportStreams {
   // Ascending by number.
   std::vector<Run> list_runs(const ImportIdentity& import) const;
   // A stream that may hold a run of any files under another fingerprint.
-  std::optional<std::string> find_unidentified_import() const;
+  std::optional<std::string> find_unidentified_import(const ImportIdentity& import) const;
   std::size_t choose_summed_run(const ImportIdentity& import, const std::vector<Run>& runs) const;
 
   const AcceptedSeqs accepted_seqs_;

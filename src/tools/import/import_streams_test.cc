@@ -35,11 +35,22 @@ TEST(ImportStreamsTest, SumNeedsARunWhileAnImportIsUnidentified) {
   for (const char* name : {"import-0123456789abcdef-run1-AA", "recovered-epoch-7"}) {
     const AcceptedSeqs seqs{{name, 1}, {kPlainImport.format_shard_record(0), 1}};
     EXPECT_THAT(choose_stream(seqs, kSummedImport), testing::HasSubstr("pass --run 1"));
-    EXPECT_EQ(choose_stream(seqs, kSummedImport, 1), "import-fedcba9876543210-run1-v2");
+    EXPECT_EQ(choose_stream(seqs, kSummedImport, 1), "import-fedcba9876543210-run1-v3");
   }
   const AcceptedSeqs seqs{{"import-1-shards-run1", 3}, {kPlainImport.format_shard_record(0), 1}};
-  EXPECT_EQ(choose_stream(seqs, kSummedImport), "import-fedcba9876543210-run1-v2");
+  EXPECT_EQ(choose_stream(seqs, kSummedImport), "import-fedcba9876543210-run1-v3");
   EXPECT_NO_THROW(ImportStreams(seqs).refuse_earlier_releases());
+}
+
+TEST(ImportStreamsTest, RunsOfRelease030Continue) {
+  const std::string plain = "import-0123456789abcdef-run1-v2";
+  const std::string summed = "import-fedcba9876543210-run1-v2";
+  const std::string record = "import-0000000000000000-0-v3-record-legacy";
+  EXPECT_EQ(choose_stream({{plain, 2}, {record, 1}}, kPlainImport), plain);
+  EXPECT_EQ(choose_stream({{plain, 2}, {summed, 3}}, kSummedImport), summed);
+  ImportIdentity changed = kSummedImport;
+  changed.has_changed_value = true;
+  EXPECT_THAT(choose_stream({{plain, 2}}, changed), testing::HasSubstr("pass --run 1"));
 }
 
 TEST(ImportStreamsTest, RecoveredPositionDoesNotResumeASum) {

@@ -87,15 +87,18 @@ void check_column_options(const CsvOptions& options, std::span<const CsvHeader* 
                 "file without the column id; --column id= skips that column",
                 fmt::join(entry.names, ","));
   }
-  for (const ColumnTimestampFormat& entry : options.column_formats) {
+  const auto check_column = [&](std::string_view option_name, const std::string& column) {
     if (std::ranges::any_of(headers, [&](const CsvHeader* header) {
-          return !header->select_columns("--timestamp-format", entry.column).empty();
+          return !header->select_columns(option_name, column).empty();
         })) {
-      continue;
+      return;
     }
-    throw_error(ErrorCode::kInvalidRequest, "--timestamp-format: no file has the column {}",
-                quote_text(entry.column));
-  }
+    throw_error(ErrorCode::kInvalidRequest, "{}: no file has the column {}", option_name,
+                quote_text(column));
+  };
+  for (const ColumnTimestampFormat& entry : options.column_formats)
+    check_column("--timestamp-format", entry.column);
+  for (const ColumnTimeZone& entry : options.column_zones) check_column("--timezone", entry.column);
 }
 
 }  // namespace

@@ -68,6 +68,55 @@ TEST_F(PartFilesTest, AmbiguousDirectoriesAreRefused) {
   EXPECT_THAT(convert_parts(), HasSubstr("has the table log _delta_log"));
 }
 
+TEST_F(PartFilesTest, OnlyKnownMarkersAreSkipped) {
+  write_part("__NULL__/0.csv", "id\n1\n");
+  write_part("name=/0.csv", "id\n2\n");
+  write_part("name=x/0.csv", "ID,NAME\n3,x\n");
+  for (const char* name : {"_SUCCESS", "_common_metadata", ".0.csv.crc"})
+    write_part(name, "id\n9\n");
+  write_part("_done", "");
+  EXPECT_THAT(convert_parts(),
+              testing::AllOf(HasSubstr(R"("id":1})"), HasSubstr(R"("id":2,"props":{"name":""})"),
+                             HasSubstr(R"("id":3,"props":{"name":"x"})"),
+                             testing::Not(HasSubstr(R"("id":9)"))));
+  write_part("_late/0.csv", "id\n4\n");
+  EXPECT_THAT(convert_parts(), HasSubstr("_late starts with _, but is no known marker"));
+  write_part("_1.csv", "id\n4\n");
+  EXPECT_THAT(convert_parts(), HasSubstr("_1.csv starts with _"));
+}
+
+TEST_F(PartFilesTest, DirectoriesInsideATableAreRefused) {
+  int index = 0;
+  for (const char* log : {"_delta_log/0.json", ".hoodie/hoodie.properties", "_spark_metadata/0",
+                          "metadata/v1.metadata.json", "data/day=1/.hoodie_partition_metadata"}) {
+    const std::string root = std::to_string(++index);
+    const auto convert_directory = [&](const std::string& path) {
+      return convert_to_events({{directory_.get_path("parts/" + path), "A"}}, schema_, {});
+    };
+    write_part(root + "/data/day=1/0.csv", "id\n1\n");
+    std::filesystem::create_directory_symlink(root + "/data/day=1",
+                                              directory_.get_path("parts/link" + root));
+    EXPECT_EQ(convert_directory("link" + root), convert_text("id\n1\n"));
+    write_part(root + "/" + log, "{}");
+    for (const std::string& path : {root + "/data/", root + "/data/day=1", "link" + root})
+      EXPECT_THAT(convert_directory(path), HasSubstr("has the table log")) << log << " " << path;
+  }
+}
+
+TEST_F(PartFilesTest, CommitMarkersSelectTheFiles) {
+  write_part("part-0-tid-1-a.csv", "id\n1\n");
+  write_part("part-0-tid-2-a.csv", "id\n2\n");
+  write_part("part-0-tid-2-b.csv", "id\n3\n");
+  write_part("_started_2", "");
+  EXPECT_THAT(convert_parts(), HasSubstr("tid-2-a.csv is uncommitted"));
+  write_part("_committed_2", R"({"added":["part-0-tid-2-a.csv"],"remo)");
+  EXPECT_THAT(convert_parts(), HasSubstr("is not a complete commit marker"));
+  write_part("_committed_2", R"({"added":["part-0-tid-2-a.csv"],"removed":[]})");
+  EXPECT_EQ(convert_parts(), convert_text("id\n1\n2\n"));
+  write_part("_committed_vacuum5", R"({"added":[],"removed":["part-0-tid-1-a.csv"]})");
+  EXPECT_EQ(convert_parts(), convert_text("id\n2\n"));
+}
+
 TEST_F(PartFilesTest, ParquetRowsKeepTheirOrderAndNumbersAcrossBlocks) {
   constexpr std::int64_t kRowCount = 300'000;
   std::string text = "id\n";

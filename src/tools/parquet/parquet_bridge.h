@@ -22,6 +22,7 @@ enum class ParquetTag : std::uint8_t {
   kFloat,           // The bits of a 32-bit float.
   kDecimal,         // The word is the scale, and the unscaled __int128 follows.
   kUuid,            // As kText.
+  kNanoseconds,     // Precedes a timestamp, with its part below a millisecond unless that is 0.
 };
 
 extern "C" {
@@ -35,7 +36,7 @@ struct ParquetBytes {
 };
 
 // The callbacks must not throw. A function that returns false or null has called report_error,
-// except for parquet_get_column.
+// except for parquet_get_column and parquet_find_metadata.
 struct ParquetHost {
   void* context;
   bool (*read_bytes)(void* context, std::uint64_t offset, char* output, std::size_t size);
@@ -46,6 +47,7 @@ struct ParquetHost {
 struct ParquetInputColumn {
   ParquetBytes name;
   ParquetBytes unsupported_type;  // Such as "a time of day". Empty if the column can be selected.
+  bool is_int96 = false;          // Its values have kLocalTimestamp.
 };
 
 struct ParquetOutputColumn {
@@ -67,13 +69,16 @@ std::int64_t parquet_get_group_row_count(const ParquetReaderHandle* reader, std:
 // Returns false if `index` is past the last column.
 bool parquet_get_column(const ParquetReaderHandle* reader, std::size_t index,
                         ParquetInputColumn* column);
+// Returns false if the footer's key-value metadata lack `key`.
+bool parquet_find_metadata(const ParquetReaderHandle* reader, ParquetBytes key,
+                           ParquetBytes* value);
 // Before the first read. Rows have only the selected columns, in the file's order.
 void parquet_select_column(ParquetReaderHandle* reader, std::size_t index);
 // The indexes count from 0 through the whole file.
 void parquet_select_rows(ParquetReaderHandle* reader, std::uint64_t begin_index,
                          std::uint64_t end_index);
 // Reads rows until they have `min_bytes` or the selected ones end. They are valid until the next
-// call.
+// call. kNanoseconds does not count, because an import's fingerprint depends on where blocks end.
 bool parquet_read_rows(ParquetReaderHandle* reader, std::size_t min_bytes, ParquetRows* rows);
 void parquet_free_reader(ParquetReaderHandle* reader);
 

@@ -33,14 +33,13 @@ void format_float(Float number, std::string& text) {
   text = is_exact ? text + ".0" : fmt::format("{}e+{}", text.insert(point_offset, "."), exponent);
 }
 
-// Only a string keeps the trailing zeros of the scale.
-void format_decimal(const ParquetValue& value, ScalarType type, std::string& text) {
+void format_decimal(const ParquetValue& value, bool keeps_scale, std::string& text) {
   const auto unscaled = ByteReader(value.bytes).read_fixed<__int128>();
   const auto scale = static_cast<std::size_t>(value.word);
   fmt::format_to(std::back_inserter(text), "{:0{}}", unscaled, scale + (unscaled < 0 ? 2 : 1));
   if (scale == 0) return;
   text.insert(text.size() - scale, ".");
-  if (type == ScalarType::kString) return;
+  if (keeps_scale) return;
   text.resize(text.find_last_not_of('0') + 1);
   if (text.back() == '.') text.pop_back();
 }
@@ -57,11 +56,23 @@ std::optional<double> divide_decimal(const ParquetValue& value) {
   return static_cast<double>(static_cast<std::int64_t>(unscaled)) / divisor;
 }
 
-void format_value(const ParquetValue& value, ScalarType type, std::string& text) {
+// One instant has the same text in every unit.
+void format_time(const ParquetValue& value, std::string& text) {
+  text = format_timestamp(value.word);
+  text.resize(text.find(value.tag == ParquetTag::kDate ? 'T' : 'Z'));
+  if (value.nanoseconds != 0) {
+    text += fmt::format("{:06}", value.nanoseconds);
+    if (text.ends_with("000")) text.resize(text.size() - 3);
+  }
+  if (value.tag == ParquetTag::kTimestamp) text += 'Z';
+}
+
+void format_value(const ParquetValue& value, bool keeps_scale, std::string& text) {
   text.clear();
   switch (value.tag) {
     case ParquetTag::kNull:
     case ParquetTag::kText:
+    case ParquetTag::kNanoseconds:
       break;
     case ParquetTag::kInt:
       text = fmt::format_int(value.word).c_str();
@@ -74,14 +85,11 @@ void format_value(const ParquetValue& value, ScalarType type, std::string& text)
     case ParquetTag::kFloat:
       return format_float(std::bit_cast<float>(static_cast<std::uint32_t>(value.word)), text);
     case ParquetTag::kDecimal:
-      return format_decimal(value, type, text);
+      return format_decimal(value, keeps_scale, text);
     case ParquetTag::kTimestamp:
     case ParquetTag::kLocalTimestamp:
     case ParquetTag::kDate:
-      text = format_timestamp(value.word);
-      if (value.tag != ParquetTag::kTimestamp)
-        text.resize(text.find(value.tag == ParquetTag::kDate ? 'T' : 'Z'));
-      break;
+      return format_time(value, text);
     case ParquetTag::kUuid:
       text = absl::BytesToHexString({value.bytes.data(), value.bytes.size()});
       for (const std::size_t offset : {20, 16, 12, 8})
@@ -93,6 +101,54 @@ void format_value(const ParquetValue& value, ScalarType type, std::string& text)
 bool is_time(ParquetTag tag) {
   return tag == ParquetTag::kTimestamp || tag == ParquetTag::kLocalTimestamp ||
          tag == ParquetTag::kDate;
+}
+
+std::uint8_t get_spelling(ParquetTag tag) {
+  switch (tag) {
+    case ParquetTag::kTimestamp:
+      return kInstantSpelling;
+    case ParquetTag::kLocalTimestamp:
+      return kLocalTimeSpelling;
+    case ParquetTag::kDate:
+      return kDateSpelling;
+    case ParquetTag::kDecimal:
+      return kDecimalSpelling;
+    case ParquetTag::kDouble:
+    case ParquetTag::kFloat:
+      return kFloatSpelling;
+    case ParquetTag::kBool:
+      return kBoolSpelling;
+    default:
+      return 0;
+  }
+}
+
+// Returns whether the value's meaning differs from that in release 0.3.0.
+Result<bool> apply_time_conventions(const ParquetColumn& column, ScalarType type,
+                                    const TimestampOptions& options, ParquetValue& value) {
+  const std::int64_t stored_time = value.word;
+  // Spark does not rebase a timestamp without a zone.
+  if (column.has_hybrid_calendar && (value.tag != ParquetTag::kLocalTimestamp || column.is_int96)) {
+    const std::optional<TimestampMs> time =
+        rebase_hybrid_time(column, value.word, value.tag == ParquetTag::kDate);
+    if (!time) {
+      return make_error(kInvalid,
+                        "the timestamp is before 1900 in Spark's legacy calendar, where it depends "
+                        "on the writer's zone; write the file with the rebase mode CORRECTED");
+    }
+    value.word = *time;
+  }
+  if (type != ScalarType::kTimestamp) return value.word != stored_time || value.nanoseconds != 0;
+  if (column.is_utc_int96) {
+    value.tag = ParquetTag::kTimestamp;
+    if (options.time_zone && options.time_zone != absl::UTCTimeZone()) return true;
+  } else if (column.is_int96 && !options.time_zone) {
+    return make_error(kInvalid,
+                      "an INT96 has no UTC offset: pass --timezone '{}=UTC' if it is an instant, "
+                      "as Hive, Trino and Redshift write it, or the zone of Impala's local time",
+                      column.name);
+  }
+  return value.word != stored_time;
 }
 
 }  // namespace
@@ -119,6 +175,7 @@ ParquetEventMapping::ParquetEventMapping(const ImportSource& source, const Schem
                                    "--column '{}='",
                                    layout_.columns[index].unsupported_type, column.header));
     }
+    if (layout_.columns[index].index_range) continue;
     value_indexes_[index] = selected_columns_.size();
     selected_columns_.push_back(index);
   }
@@ -130,13 +187,32 @@ void ParquetEventMapping::select_columns(ParquetReader& reader) const {
   for (const std::size_t index : selected_columns_) reader.select_column(index);
 }
 
-Result<Scalar> ParquetEventMapping::convert_value(const EventField& field,
-                                                  const ParquetValue& value,
-                                                  std::string& buffer) const {
+Result<Scalar> ParquetEventMapping::convert_value(const EventField& field, ParquetValue value,
+                                                  std::string& buffer,
+                                                  CsvBlockObservations& observed) const {
   if (value.tag == ParquetTag::kText) {
     if (simdjson::validate_utf8(value.bytes)) return parse_field(field, {value.bytes, true});
     return make_error(kInvalid, "the value is not UTF-8; convert a binary column to text");
   }
+  const bool is_legacy_id = field.is_id_part && options_.has_legacy_ids;
+  bool is_changed = false;
+  if (is_time(value.tag) && is_legacy_id) {
+    value.nanoseconds = 0;
+  } else if (is_time(value.tag)) {
+    const Result<bool> result = apply_time_conventions(layout_.columns[*field.column_index],
+                                                       field.type, field.format.timestamps, value);
+    RETURN_IF_ERROR(result);
+    is_changed = *result;
+  }
+  // An id must not depend on its column's scale.
+  const bool keeps_scale = field.type == ScalarType::kString && (!field.is_id_part || is_legacy_id);
+  if (value.tag == ParquetTag::kDecimal && field.type == ScalarType::kString && !keeps_scale)
+    is_changed = value.word > 0 && ByteReader(value.bytes).read_fixed<__int128>() % 10 == 0;
+  observed.has_changed_value |= is_changed;
+  if (is_changed && field.is_id_part) observed.changed_id_column = field.column_index;
+  if (field.key_index && field.type == ScalarType::kString)
+    observed.key_spellings[*field.key_index].typed_spellings |= get_spelling(value.tag);
+
   if (is_time(value.tag) && (value.word < kMinTimestampMs || value.word > kMaxTimestampMs))
     return make_error(kInvalid, "the value is outside the years 1 to 9999");
   if (is_time(value.tag) && field.type == ScalarType::kTimestamp) {
@@ -156,7 +232,7 @@ Result<Scalar> ParquetEventMapping::convert_value(const EventField& field,
     if (const std::optional<double> number = divide_decimal(value))
       return Scalar::make_float(*number);
   }
-  format_value(value, field.type, buffer);
+  format_value(value, keeps_scale, buffer);
   if (field.format.has_decimal_comma &&
       (field.type == ScalarType::kInt || field.type == ScalarType::kFloat))
     std::ranges::replace(buffer, '.', ',');
@@ -166,19 +242,27 @@ Result<Scalar> ParquetEventMapping::convert_value(const EventField& field,
 std::uint64_t ParquetEventMapping::convert_block(const RowBlock& block, std::uint64_t first_seq,
                                                  std::string& events,
                                                  const EdgeDigestVisitor& visitor,
-                                                 CsvBlockObservations* /*observations*/) const {
+                                                 CsvBlockObservations* observations) const {
   std::vector<ParquetValue> values(selected_columns_.size());
   std::vector<std::string> buffers(values.size());
+  CsvBlockObservations observed = create_observations();
+  std::uint64_t row_count = 0;
+  std::string index_buffer;
   const auto read_value = [&](const EventField& field) {
     const std::size_t column_index = *field.column_index;
     if (column_index >= layout_.columns.size())
       return parse_field(field,
                          header_.get_partition_cells()[column_index - layout_.columns.size()]);
+    if (const std::optional<IndexRange>& range = layout_.columns[column_index].index_range) {
+      observed.has_changed_value = true;
+      return convert_value(field,
+                           {ParquetTag::kInt, range->get_value(block.first_line - 1 + row_count)},
+                           index_buffer, observed);
+    }
     const std::size_t index = value_indexes_[column_index];
-    return convert_value(field, values[index], buffers[index]);
+    return convert_value(field, values[index], buffers[index], observed);
   };
-  DerivedEdgeKey key = create_edge_key();
-  std::uint64_t row_count = 0;
+  DerivedEdgeKey key = create_edge_key(observations != nullptr ? &observed : nullptr);
   for (ByteReader rows(block.bytes); !rows.is_at_end(); ++row_count) {
     const std::size_t remaining_bytes = rows.get_remaining().size();
     read_parquet_row(rows, values);
@@ -193,6 +277,7 @@ std::uint64_t ParquetEventMapping::convert_block(const RowBlock& block, std::uin
       header_.throw_at(block.first_line + row_count, column_index, status.get_error().message);
     if (visitor && header_.has_derived_ids()) visitor(key.compute_digest(), row_count);
   }
+  if (observations != nullptr) *observations = std::move(observed);
   return row_count;
 }
 

@@ -26,8 +26,8 @@ class ParquetEventMapping final : public EventMapping {
 
  private:
   // The result may point into `buffer`.
-  Result<Scalar> convert_value(const EventField& field, const ParquetValue& value,
-                               std::string& buffer) const;
+  Result<Scalar> convert_value(const EventField& field, ParquetValue value, std::string& buffer,
+                               CsvBlockObservations& observed) const;
 
   const ParquetLayout layout_;
   std::vector<std::size_t> selected_columns_;

@@ -55,6 +55,11 @@ void read_parquet_row(ByteReader& rows, std::span<ParquetValue> values) {
   rows.read_byte();
   for (ParquetValue& value : values) {
     value.tag = rows.read_fixed<ParquetTag>();
+    value.nanoseconds = 0;
+    if (value.tag == ParquetTag::kNanoseconds) {
+      value.nanoseconds = rows.read_fixed<std::int64_t>();
+      value.tag = rows.read_fixed<ParquetTag>();
+    }
     value.word = rows.read_fixed<std::int64_t>();
     const bool has_size = value.tag == ParquetTag::kText || value.tag == ParquetTag::kUuid;
     value.bytes = rows.read_raw(has_size                            ? value.word
@@ -130,7 +135,8 @@ ParquetLayout ParquetReader::read_layout() const {
   auto& [columns, segments, row_count, byte_count] = layout;
   for (ParquetInputColumn column; parquet_get_column(handle_.get(), columns.size(), &column);) {
     columns.push_back({{column.name.data, column.name.size},
-                       {column.unsupported_type.data, column.unsupported_type.size}});
+                       {column.unsupported_type.data, column.unsupported_type.size},
+                       column.is_int96});
   }
   std::int64_t count = 0;
   for (std::size_t index = 0; (count = parquet_get_group_row_count(handle_.get(), index)) >= 0;
@@ -145,6 +151,14 @@ ParquetLayout ParquetReader::read_layout() const {
     }
     row_count += count;
   }
+  const auto find_metadata = [&](std::string_view key) -> std::optional<std::string_view> {
+    ParquetBytes value;
+    if (!parquet_find_metadata(handle_.get(), {key.data(), key.size()}, &value))
+      return std::nullopt;
+    return std::string_view(value.data, value.size);
+  };
+  apply_spark_metadata(find_metadata, columns);
+  add_pandas_index(path_, find_metadata, row_count, columns);
   return layout;
 }
 

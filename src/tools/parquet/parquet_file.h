@@ -13,13 +13,15 @@
 #include "io/file_system.h"
 #include "model/scalar.h"
 #include "tools/parquet/parquet_bridge.h"
+#include "tools/parquet/writer_conventions.h"
 
 namespace epochgraph {
 
 struct ParquetValue {
   ParquetTag tag = ParquetTag::kNull;
   std::int64_t word = 0;
-  std::string_view bytes;  // Those that follow the word.
+  std::string_view bytes;        // Those that follow the word.
+  std::int64_t nanoseconds = 0;  // Of a timestamp, below its millisecond.
 };
 
 // Replaces each element of `values` with the next column of the row.
@@ -37,12 +39,6 @@ struct ParquetCallbacks {
   std::function<void(std::string_view bytes)> write_bytes;
   std::exception_ptr exception;
   std::string message;
-};
-
-struct ParquetColumn {
-  std::string name;
-  std::string unsupported_type;  // See ParquetInputColumn.
-  bool operator==(const ParquetColumn&) const = default;
 };
 
 // Consecutive small row groups, or a part of a large one.

@@ -62,9 +62,12 @@ struct S3Client::Response {
     if (status == 401 || status == 403)
       advice = "; check the AWS credentials and their permissions";
     if (!region.empty()) advice = "; the bucket's AWS_REGION is " + quote_text(region);
-    return make_error(error_code == "NoSuchKey" ? ErrorCode::kNotFound : ErrorCode::kUnavailable,
-                      "{} {} failed with HTTP status {}{}{}{}", method, object.format_url(), status,
-                      error_code.empty() ? "" : " ", error_code, advice);
+    Error error =
+        make_error(error_code == "NoSuchKey" ? ErrorCode::kNotFound : ErrorCode::kUnavailable,
+                   "{} {} failed with HTTP status {}{}{}{}", method, object.format_url(), status,
+                   error_code.empty() ? "" : " ", error_code, advice);
+    if (status == 403) error.fields.push_back({std::string(kS3DeniedErrorField), 1});
+    return error;
   }
 
   int status = 0;

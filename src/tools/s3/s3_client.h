@@ -15,6 +15,8 @@
 
 namespace epochgraph {
 
+// Marks the error of a request that the credentials do not permit.
+inline constexpr std::string_view kS3DeniedErrorField = "is_denied";
 struct ObjectVersion {
   std::uint64_t size = 0;
   std::string entity_tag;  // Empty for an empty object.

@@ -70,6 +70,39 @@ def test_import_of_an_export_has_the_graph_of_its_epoch(origin, target, tmp_path
     assert "already contains an export" in get_failure(origin, "export", "--to", directory)
 
 
+def write_manifest_of_version_1(directory: Path, manifest: dict) -> None:
+    for entry in [manifest, *manifest["files"]]:
+        del entry["checksum"]
+    (directory / "manifest.json").write_text(json.dumps({**manifest, "format_version": 1}))
+
+
+def test_import_keeps_stored_values_and_backslashes(start_cluster, tmp_path: Path):
+    cluster = start_cluster(partitions=1, **SMALL_LAYOUT)
+    client = cluster.create_client()
+    edge_type = {"endpoints": [["A", "A"]], "props": {"memo": "string", "end": "timestamp"}}
+    edge_type["ttl"] = {"property": "end", "duration": "P30D"}
+    client.put_schema({"nodes": {"A": {"id": "int"}}, "edges": {"E": edge_type}})
+
+    def make_event(operation: str, target_id: int, **properties: str | None) -> dict:
+        endpoints = {"from": {"label": "A", "id": 0}, "to": {"label": "A", "id": target_id}}
+        return {"op": operation, "type": "E", **endpoints, "props": properties}
+
+    memos = ['quoted\\",' + "x" * (1 << 20), "\\\\server\\share"]
+    client.append_events(
+        [make_event("upsert_edge", index, memo=memo, end=None) for index, memo in enumerate(memos)]
+    )
+    run_client(cluster, "export", "--to", tmp_path / "out", "--format", "csv")
+    manifest = json.loads((tmp_path / "out/manifest.json").read_text())
+    write_manifest_of_version_1(tmp_path / "out", manifest)
+    end = "9000-01-01T00:00:00.000Z"
+    client.append_events(
+        [make_event("upsert_edge", 0, memo="new", end=end), make_event("delete_edge", 1)]
+    )
+    run_client(cluster, "import", "--from", tmp_path / "out", "--force")
+    query = "MATCH ()-[e:E]->(a) RETURN e.memo, e.end ORDER BY a.id"
+    assert client.fetch_rows(query, max_staleness_ms=0) == [[memos[0], end], [memos[1], None]]
+
+
 def test_unfinished_or_damaged_export_is_refused(origin, target, tmp_path: Path):
     address = origin.get_url().removeprefix("http://")
     kill_command_at_request(address, "/v1/backup/export", 4, "export", "--to", tmp_path / "killed")
@@ -82,6 +115,14 @@ def test_unfinished_or_damaged_export_is_refused(origin, target, tmp_path: Path)
     path = max(directory.glob("edges/PAID/*/*/*.csv"), key=lambda each: each.stat().st_size)
     *lines, last_line = path.read_bytes().splitlines(keepends=True)
     path.write_bytes(b"".join(lines) + b"\n" * len(last_line))
+    assert f"{path} is damaged" in get_failure(target, "import", "--from", directory)
+    manifest_path = directory / "manifest.json"
+    manifest = json.loads(manifest_path.read_text())
+    manifest_path.write_text(json.dumps(manifest, indent=2))
+    assert f"{path} is damaged" in get_failure(target, "import", "--from", directory)
+    manifest_path.write_text(json.dumps(manifest).replace('"amount"', '"amounu"'))
+    assert "does not match its checksum" in get_failure(target, "import", "--from", directory)
+    write_manifest_of_version_1(directory, manifest)
     assert "rows, but its manifest lists" in get_failure(target, "import", "--from", directory)
     path.write_bytes(b"".join(lines))
     assert "bytes, but the manifest lists" in get_failure(target, "import", "--from", directory)

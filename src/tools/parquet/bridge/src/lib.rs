@@ -2,6 +2,7 @@
 #![allow(clippy::missing_safety_doc)]
 
 mod column_input;
+mod footer;
 mod reader;
 mod shared_pages;
 mod values;
@@ -89,6 +90,7 @@ impl io::Write for Host {
 pub struct InputColumn {
     name: ByteSpan,
     unsupported_type: ByteSpan,
+    is_int96: bool,
 }
 
 #[repr(C)]
@@ -129,6 +131,18 @@ pub extern "C" fn parquet_get_column(reader: &Reader, index: usize, out: &mut In
     let unsupported_type = column.layout.as_ref().err().map_or("", String::as_str);
     out.name = ByteSpan::from_slice(column.name.as_bytes());
     out.unsupported_type = ByteSpan::from_slice(unsupported_type.as_bytes());
+    out.is_int96 = column.is_int96;
+    true
+}
+
+#[unsafe(no_mangle)]
+pub unsafe extern "C" fn parquet_find_metadata(
+    reader: &Reader,
+    key: ByteSpan,
+    out: &mut ByteSpan,
+) -> bool {
+    let Some(value) = reader.find_metadata(unsafe { key.as_slice() }) else { return false };
+    *out = ByteSpan::from_slice(value.as_bytes());
     true
 }
 

@@ -4,17 +4,21 @@ use std::hash::{BuildHasher, RandomState};
 use std::ops::Range;
 use std::sync::Arc;
 
-use parquet::basic::Repetition;
+use parquet::basic::{Repetition, Type as PhysicalType};
 use parquet::column::reader::{ColumnReader, ColumnReaderImpl, get_column_reader};
 use parquet::data_type::DataType;
 use parquet::errors::{ParquetError, Result};
-use parquet::file::metadata::{ParquetMetaData, ParquetMetaDataReader};
+use parquet::file::metadata::ParquetMetaData;
 use parquet::file::serialized_reader::SerializedPageReader;
 
 use crate::Host;
 use crate::column_input::ColumnInput;
+use crate::footer::read_footer;
 use crate::shared_pages::{PageKey, SharedPageReader};
-use crate::values::{Meaning, Tag, append_bytes, append_integer, append_word, resolve_meaning};
+use crate::values::{
+    Meaning, Tag, WORD_BYTES, append_bytes, append_int96, append_integer, append_word,
+    resolve_meaning,
+};
 
 const BATCH_ROW_COUNT: u64 = 1024;
 
@@ -23,6 +27,7 @@ pub struct Column {
     pub name: String,
     /// The index of its leaf and its meaning, or the name of its unsupported type.
     pub layout: std::result::Result<(usize, Meaning), String>,
+    pub is_int96: bool,
     pub is_selected: bool,
 }
 
@@ -93,9 +98,7 @@ fn create_cursor(reader: ColumnReader, meaning: Meaning) -> Box<dyn ColumnCursor
         Int64ColumnReader(reader) => box_cursor(reader, move |value, output| {
             append_integer(*value, *value as u64, meaning, output)
         }),
-        Int96ColumnReader(reader) => box_cursor(reader, move |value, output| {
-            append_integer(value.to_millis(), 0, meaning, output)
-        }),
+        Int96ColumnReader(reader) => box_cursor(reader, append_int96),
         FloatColumnReader(reader) => box_cursor(reader, |value, output| {
             append_word(Tag::Float, value.to_bits().into(), output)
         }),
@@ -133,8 +136,7 @@ impl Reader {
         file_size: u64,
         window_bytes: usize,
     ) -> Result<Self> {
-        let input = ColumnInput::new(host, file_size, 64 << 10);
-        let metadata = ParquetMetaDataReader::new().parse_and_finish(&input)?;
+        let metadata = read_footer(&ColumnInput::new(host, file_size, 64 << 10))?;
         let schema = metadata.file_metadata().schema_descr();
         let fields = schema.root_schema().get_fields();
         let mut columns: Vec<Column> = fields
@@ -142,6 +144,7 @@ impl Reader {
             .map(|field| Column {
                 name: field.name().to_string(),
                 layout: Err("a list, map or struct".to_string()),
+                is_int96: false,
                 is_selected: false,
             })
             .collect();
@@ -150,6 +153,7 @@ impl Reader {
             let field = &fields[index];
             if field.is_primitive() && field.get_basic_info().repetition() != Repetition::REPEATED {
                 columns[index].layout = resolve_meaning(leaf).map(|meaning| (leaf_index, meaning));
+                columns[index].is_int96 = leaf.physical_type() == PhysicalType::INT96;
             }
         }
         let row_count: i128 =
@@ -185,6 +189,12 @@ impl Reader {
         self.metadata.row_groups().get(index).map(|group| group.num_rows())
     }
 
+    pub fn find_metadata(&self, key: &[u8]) -> Option<&str> {
+        let entries = self.metadata.file_metadata().key_value_metadata()?;
+        let entry = entries.iter().find(|entry| entry.key.as_bytes() == key)?;
+        Some(entry.value.as_deref().unwrap_or_default())
+    }
+
     pub fn select_rows(&mut self, rows: Range<u64>) {
         self.selected_rows = rows;
         self.unread_batch_row_count = 0;
@@ -198,6 +208,10 @@ impl Reader {
         for column in self.columns.iter().filter(|column| column.is_selected) {
             let (leaf_index, meaning) = column.layout.clone().map_err(ParquetError::General)?;
             let chunk = group.column(leaf_index);
+            if let Some(path) = chunk.file_path().filter(|path| !path.is_empty()) {
+                let message = format!("the column {:?} is in another file, {path:?}", column.name);
+                return Err(ParquetError::General(message));
+            }
             let (offset, size) = chunk.byte_range();
             let end_offset = offset.saturating_add(size).min(self.file_size);
             let input = Arc::new(ColumnInput::new(self.host, end_offset, self.window_bytes));
@@ -249,7 +263,7 @@ impl Reader {
 
     /// Replaces `output`, and returns its row count. Each row begins with a zero byte, so that it
     /// has a size even without a selected column.
-    pub fn read_rows(&mut self, min_bytes: usize) -> Result<u64> {
+    pub fn read_rows(&mut self, mut min_bytes: usize) -> Result<u64> {
         self.output.clear();
         let mut row_count = 0;
         while self.output.len() < min_bytes
@@ -257,7 +271,11 @@ impl Reader {
         {
             self.output.push(0);
             for cursor in &mut self.cursors {
+                let offset = self.output.len();
                 cursor.append_next_value(&mut self.output);
+                if self.output[offset] == Tag::Nanoseconds as u8 {
+                    min_bytes = min_bytes.saturating_add(WORD_BYTES);
+                }
             }
             self.unread_batch_row_count -= 1;
             row_count += 1;

@@ -49,8 +49,8 @@ pub struct SharedPageReader<R> {
     pub next_key: PageKey,
 }
 
-impl<R: PageReader> PageReader for SharedPageReader<R> {
-    fn get_next_page(&mut self) -> Result<Option<Page>> {
+impl<R: PageReader> SharedPageReader<R> {
+    fn read_shared_page(&mut self) -> Result<Option<Page>> {
         let slot = acquire_slot(self.next_key);
         let mut stored_page = slot.lock().unwrap_or_else(PoisonError::into_inner);
         if stored_page.is_some() {
@@ -65,6 +65,18 @@ impl<R: PageReader> PageReader for SharedPageReader<R> {
         | Page::DictionaryPage { buf, .. }) = &mut page;
         *buf = Bytes::from_owner(SlotBuffer { bytes: buf.clone(), _slot: slot.clone() });
         Ok(Some(page))
+    }
+}
+
+impl<R: PageReader> PageReader for SharedPageReader<R> {
+    /// Passes data pages without values, which the library takes for the end of the column.
+    fn get_next_page(&mut self) -> Result<Option<Page>> {
+        loop {
+            match self.read_shared_page()? {
+                Some(page) if page.is_data_page() && page.num_values() == 0 => {}
+                page => return Ok(page),
+            }
+        }
     }
 
     fn peek_next_page(&mut self) -> Result<Option<PageMetadata>> {

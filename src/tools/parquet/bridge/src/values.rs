@@ -1,6 +1,7 @@
 //! Maps Parquet's types to the tagged values of ParquetTag.
 
 use parquet::basic::{ConvertedType, LogicalType, TimeUnit, Type as PhysicalType};
+use parquet::data_type::Int96;
 use parquet::schema::types::ColumnDescriptor;
 
 #[repr(u8)]
@@ -17,8 +18,13 @@ pub enum Tag {
     Float,
     Decimal,
     Uuid,
+    Nanoseconds,
 }
 
+/// The size of a tag and its word.
+pub const WORD_BYTES: usize = 9;
+const NANOSECONDS_PER_MILLISECOND: i64 = 1_000_000;
+const JULIAN_DAY_OF_1970: i64 = 2_440_588;
 const MAX_DECIMAL_DIGITS: i32 = 38;
 const MILLISECONDS_PER_DAY: i64 = 86_400_000;
 
@@ -52,7 +58,7 @@ pub fn resolve_meaning(column: &ColumnDescriptor) -> Result<Meaning, String> {
         ),
         (_, TIMESTAMP_MILLIS) => make_timestamp(true, 1),
         (_, TIMESTAMP_MICROS) => make_timestamp(true, 1_000),
-        // Spark writes instants as INT96, and Impala writes local times.
+        // Spark writes instants as INT96, and Impala writes local times. The host tells which.
         _ if column.physical_type() == PhysicalType::INT96 => make_timestamp(false, 1),
         (_, DATE) => Ok(Meaning::Date),
         (_, DECIMAL) if column.type_precision() > MAX_DECIMAL_DIGITS => {
@@ -84,13 +90,31 @@ fn append_decimal(unscaled: i128, scale: u8, output: &mut Vec<u8>) {
     output.extend_from_slice(&unscaled.to_le_bytes());
 }
 
+fn append_time(tag: Tag, milliseconds: i64, nanoseconds: i64, output: &mut Vec<u8>) {
+    if nanoseconds != 0 {
+        append_word(Tag::Nanoseconds, nanoseconds, output);
+    }
+    append_word(tag, milliseconds, output);
+}
+
+pub fn append_int96(value: &Int96, output: &mut Vec<u8>) {
+    let words = value.data();
+    let nanoseconds = (i64::from(words[1]) << 32) | i64::from(words[0]);
+    let milliseconds = (i64::from(words[2] as i32) - JULIAN_DAY_OF_1970) * MILLISECONDS_PER_DAY
+        + nanoseconds.div_euclid(NANOSECONDS_PER_MILLISECOND);
+    let remainder = nanoseconds.rem_euclid(NANOSECONDS_PER_MILLISECOND);
+    append_time(Tag::LocalTimestamp, milliseconds, remainder, output);
+}
+
 /// `unsigned` has the bits of `signed`, without an extended sign.
 pub fn append_integer(signed: i64, unsigned: u64, meaning: Meaning, output: &mut Vec<u8>) {
     match meaning {
         Meaning::Unsigned => append_decimal(unsigned.into(), 0, output),
         Meaning::Decimal { scale } => append_decimal(signed.into(), scale, output),
         Meaning::Timestamp { tag, units_per_millisecond } => {
-            append_word(tag, signed.div_euclid(units_per_millisecond), output)
+            let unit_nanoseconds = NANOSECONDS_PER_MILLISECOND / units_per_millisecond;
+            let nanoseconds = signed.rem_euclid(units_per_millisecond) * unit_nanoseconds;
+            append_time(tag, signed.div_euclid(units_per_millisecond), nanoseconds, output)
         }
         Meaning::Date => append_word(Tag::Date, signed * MILLISECONDS_PER_DAY, output),
         Meaning::Plain | Meaning::Uuid => append_word(Tag::Int, signed, output),

@@ -1,0 +1,286 @@
+#include "tools/import/import_records.h"
+
+#include <absl/strings/str_split.h>
+#include <fmt/format.h>
+
+#include <charconv>
+#include <filesystem>
+
+#include "base/text.h"
+#include "tools/file_checksum.h"
+#include "tools/location.h"
+#include "tools/parallel_tasks.h"
+
+namespace epochgraph {
+namespace {
+
+constexpr ErrorCode kInvalid = ErrorCode::kInvalidRequest;
+// A stream's name has at most 512 bytes. The number is even, because `ids` holds pairs.
+constexpr std::size_t kMaxHashesPerRecord = 24;
+
+struct Record {
+  std::uint64_t subject = 0;
+  std::string kind;
+  std::vector<std::uint64_t> fields;
+};
+
+std::uint64_t hash_text(std::string_view text, std::uint64_t seed = 0) {
+  return XXH3_64bits_withSeed(text.data(), text.size(), seed);
+}
+
+std::uint64_t parse_hexadecimal(std::string_view text) {
+  std::uint64_t number = 0;
+  std::from_chars(text.begin(), text.end(), number, 16);
+  return number;
+}
+
+std::string format_record(const Record& record) {
+  std::string name = fmt::format("import-{:016x}{}{}", record.subject, kRecordInfix, record.kind);
+  for (const std::uint64_t field : record.fields) name += fmt::format("-{:x}", field);
+  return name;
+}
+
+// The kind is empty for any other stream.
+Record parse_record(const std::string& name) {
+  const std::size_t infix_offset = name.find(kRecordInfix);
+  if (infix_offset == std::string::npos || !is_import_stream(name)) return {};
+  const std::vector<std::string> parts =
+      absl::StrSplit(name.substr(infix_offset + kRecordInfix.size()), '-');
+  Record record{parse_hexadecimal(std::string_view(name).substr(name.find('-') + 1)), parts[0]};
+  for (const std::string& part : std::span(parts).subspan(1))
+    record.fields.push_back(parse_hexadecimal(part));
+  return record;
+}
+
+// Each record has the fields of `common`, and then some of `hashes`.
+void add_hash_records(const Record& common, std::span<const std::uint64_t> hashes,
+                      std::set<std::string>& names) {
+  while (!hashes.empty()) {
+    const auto part = hashes.first(std::min(hashes.size(), kMaxHashesPerRecord));
+    Record record = common;
+    record.fields.insert(record.fields.end(), part.begin(), part.end());
+    names.insert(format_record(record));
+    hashes = hashes.subspan(part.size());
+  }
+}
+
+// Equal bytes in two partitions are different rows, whichever directory a command names.
+std::uint64_t hash_file(const ImportSource& source) {
+  std::string target = fmt::format("{}:{}:{}", source.name, source.from_label, source.to_label);
+  const std::filesystem::path path =
+      is_s3_location(source.path) ? std::filesystem::path(source.path)
+                                  : std::filesystem::absolute(source.path).lexically_normal();
+  for (const std::filesystem::path& part : path.parent_path()) {
+    if (part.string().find('=') != std::string::npos) target += '/' + part.string();
+  }
+  return hash_text(target, compute_file_checksum(source.path));
+}
+
+}  // namespace
+
+std::vector<RecordedFile> identify_files(const ImportFiles& files) {
+  std::vector<RecordedFile> result;
+  for (FileSummary& summary : files.summarize_files()) result.push_back({std::move(summary)});
+  std::atomic<std::size_t> next_index = 0;
+  run_parallel_steps(files.get_thread_count(), [&](std::size_t /*thread_index*/) {
+    const std::size_t index = next_index++;
+    if (index >= result.size()) return false;
+    auto& [summary, hash, sum_hashes] = result[index];
+    if (!summary.header->has_derived_ids() && summary.summed_properties.empty()) return true;
+    hash = hash_file(summary.header->get_source());
+    for (const std::string& name : summary.summed_properties)
+      sum_hashes.push_back(hash_text(name, hash));
+    return true;
+  });
+  return result;
+}
+
+std::set<std::string> select_exported_records(const std::vector<std::string>& stream_names) {
+  std::set<std::string> records;
+  for (const std::string& name : stream_names) {
+    const std::string kind = parse_record(name).kind;
+    if (kind == "key" || kind == "ids" || kind == "legacy") records.insert(name);
+    if (may_be_legacy_import(name)) records.insert(format_record({0, "legacy"}));
+  }
+  return records;
+}
+
+ImportRecords::ImportRecords(const ImportStreams& streams, bool has_new_ids)
+    : streams_(streams), has_new_ids_(has_new_ids) {
+  std::map<std::uint64_t, std::string> names;
+  for (const auto& [name, seq] : streams.get_accepted_seqs()) names.emplace(hash_text(name), name);
+  for (const auto& [name, seq] : streams.get_accepted_seqs()) add_record(name, names);
+}
+
+void ImportRecords::add_record(const std::string& name,
+                               const std::map<std::uint64_t, std::string>& streams) {
+  const auto [subject, kind, fields] = parse_record(name);
+  may_have_legacy_ids_ |= kind == "legacy" || may_be_legacy_import(name);
+  if (kind == "key" && fields.size() == 4 && fields[1] > 0 &&
+      fields[1] <= static_cast<std::uint64_t>(ScalarType::kTimestamp)) {
+    KeyRecord& key = keys_[subject];
+    if (fields[0] > key.generation) key = {fields[0]};
+    if (fields[0] < key.generation) return;
+    key.types.insert(static_cast<ScalarType>(fields[1]));
+    key.spellings.add_spellings(
+        {static_cast<std::uint8_t>(fields[2]), static_cast<std::uint8_t>(fields[3])});
+  } else if (kind == "ids") {
+    id_generation_ = std::max(id_generation_, subject);
+    for (std::size_t index = 0; index + 1 < fields.size(); index += 2) {
+      IdRecord& ids = ids_[fields[index]];
+      if (subject > ids.generation) ids = {subject};
+      if (subject == ids.generation) ids.checksums.insert(fields[index + 1]);
+    }
+  } else if (kind == "sum" && fields.size() > 2 && streams.contains(fields[1])) {
+    for (const std::uint64_t hash : std::span(fields).subspan(2))
+      sums_.emplace(hash, SumRecord{streams.at(fields[1]), fields[0]});
+  }
+}
+
+std::map<std::uint64_t, ScalarType> ImportRecords::resolve_key_types(
+    const std::vector<FileSummary>& files) const {
+  std::map<std::uint64_t, ScalarType> types;
+  for (const FileSummary& file : files) {
+    for (const KeyColumn& column : file.key_columns) {
+      const auto key = keys_.find(column.name_hash);
+      if (!has_new_ids_ && key != keys_.end() && !key->second.types.contains(column.type))
+        types[column.name_hash] = *key->second.types.begin();
+    }
+  }
+  return types;
+}
+
+std::set<std::string> ImportRecords::check_key_columns(
+    const std::vector<RecordedFile>& files) const {
+  std::map<std::uint64_t, KeyRecord> keys;
+  for (const RecordedFile& file : files) {
+    for (const KeyColumn& column : file.summary.key_columns) {
+      const auto stored = keys_.find(column.name_hash);
+      KeyRecord initial = stored != keys_.end() ? stored->second : KeyRecord();
+      if (has_new_ids_) initial = {initial.generation + 1};
+      KeyRecord& key = keys.emplace(column.name_hash, initial).first->second;
+      const std::uint8_t accepted_conflicts = key.spellings.get_conflicts();
+      key.types.insert(column.type);
+      key.spellings.add_spellings(column.spellings);
+      const std::uint8_t conflicts = key.spellings.get_conflicts() & ~accepted_conflicts;
+      if (conflicts == 0 || has_new_ids_) continue;
+      file.summary.header->throw_at(
+          0, column.column_index,
+          fmt::format("this column of --id-from is hashed as text. Of this file and an earlier "
+                      "one, one has Parquet {}, and the other has another spelling, so a row of "
+                      "both would be two edges; spell them alike, or pass --new-ids if no row is "
+                      "in both",
+                      describe_spelling(conflicts)));
+    }
+  }
+  std::set<std::string> names;
+  for (const auto& [name_hash, key] : keys) {
+    for (const ScalarType type : key.types) {
+      names.insert(
+          format_record({name_hash,
+                         "key",
+                         {key.generation, static_cast<std::uint64_t>(type),
+                          key.spellings.typed_spellings, key.spellings.contradicted_spellings}}));
+    }
+  }
+  return names;
+}
+
+std::set<std::string> ImportRecords::check_ids(const std::vector<RecordedFile>& files) const {
+  std::vector<std::uint64_t> hashes;
+  for (const auto& [summary, hash, sum_hashes] : files) {
+    const auto stored = ids_.find(hash);
+    if (!summary.header->has_derived_ids() ||
+        (stored != ids_.end() && stored->second.checksums.contains(summary.id_checksum))) {
+      continue;
+    }
+    if (stored != ids_.end() && !has_new_ids_) {
+      summary.header->throw_at(
+          0, std::nullopt,
+          "an earlier import of this file gave its rows other ids, so they would be stored twice: "
+          "the columns of --id-from, or an option such as --timezone or --null that changes their "
+          "values, differ; pass the earlier options, or delete those edges and pass --new-ids");
+    }
+    hashes.insert(hashes.end(), {hash, summary.id_checksum});
+  }
+  std::set<std::string> names = check_key_columns(files);
+  add_hash_records({id_generation_ + (has_new_ids_ ? 1 : 0), "ids"}, hashes, names);
+  return names;
+}
+
+std::vector<ImportRecords::SumRecord> ImportRecords::list_loads(
+    const std::vector<RecordedFile>& files) const {
+  std::vector<SumRecord> loads;
+  for (const auto& [summary, hash, sum_hashes] : files) {
+    for (const std::uint64_t sum_hash : sum_hashes) {
+      for (auto [entry, end] = sums_.equal_range(sum_hash); entry != end; ++entry)
+        loads.push_back({entry->second.stream, entry->second.number, &summary});
+    }
+  }
+  // Release 0.3.0 wrote no records, but may have loaded one of the files, or the first ones.
+  const FileSummary* summed_file = nullptr;
+  const auto add_runs = [&](const std::string& fingerprint) {
+    std::uint64_t number = 0;
+    for (const std::string& stream : streams_.list_run_streams(fingerprint)) {
+      ++number;
+      if (may_be_legacy_import(stream)) loads.push_back({stream, number, summed_file});
+    }
+  };
+  for (const RecordedFile& file : files) {
+    if (!file.sum_hashes.empty()) {
+      summed_file = &file.summary;
+      add_runs(file.summary.fingerprint);
+    }
+    if (summed_file != nullptr) add_runs(file.summary.prefix_fingerprint);
+  }
+  return loads;
+}
+
+ImportRecords::Load ImportRecords::choose_load(const ImportIdentity& import,
+                                               const std::vector<RecordedFile>& files,
+                                               std::optional<std::size_t> requested_run) const {
+  const std::vector<std::string> own_streams = streams_.list_run_streams(import.fingerprint);
+  const std::vector<SumRecord> loads = list_loads(files);
+  const auto other_load = std::ranges::find_if(loads, [&](const SumRecord& load) {
+    return std::ranges::count(own_streams, load.stream) == 0;
+  });
+  if (other_load == loads.end()) {
+    const ImportStreams::Choice choice = streams_.choose_run(import, requested_run);
+    return {choice.stream, choice.run, choice.run + 1};
+  }
+  const std::uint64_t next_number = std::ranges::max(loads, {}, &SumRecord::number).number + 1;
+  if (requested_run == next_number)
+    return {streams_.choose_run(import, own_streams.size() + 1).stream, next_number,
+            next_number + 1};
+  if (!requested_run && !own_streams.empty()) {
+    const ImportStreams::Choice choice = streams_.choose_run(import, std::nullopt);
+    const auto load = std::ranges::find(loads, choice.stream, &SumRecord::stream);
+    return {choice.stream, load != loads.end() ? load->number : choice.run, next_number};
+  }
+  for (const SumRecord& load : loads) {
+    if (requested_run == load.number && std::ranges::count(own_streams, load.stream) > 0)
+      return {load.stream, load.number, next_number};
+  }
+  other_load->file->header->throw_at(
+      0, std::nullopt,
+      fmt::format("an import with other files or options (stream {}) has added this file to the "
+                  "sum {}; leave out the file or that column, or pass --run {} to add all files "
+                  "again. If that import was interrupted, repeat its command",
+                  quote_text(other_load->stream),
+                  quote_text(other_load->file->summed_properties.front()), next_number));
+}
+
+std::set<std::string> ImportRecords::format_sum_records(const ImportIdentity& import,
+                                                        const std::vector<RecordedFile>& files,
+                                                        const Load& load) {
+  std::vector<std::uint64_t> hashes;
+  for (const RecordedFile& file : files)
+    hashes.insert(hashes.end(), file.sum_hashes.begin(), file.sum_hashes.end());
+  std::set<std::string> names;
+  add_hash_records(
+      {parse_hexadecimal(import.fingerprint), "sum", {load.number, hash_text(load.stream)}}, hashes,
+      names);
+  return names;
+}
+
+}  // namespace epochgraph

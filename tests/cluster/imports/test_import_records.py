@@ -1,0 +1,104 @@
+"""A repeated file neither stores its edges twice nor adds to a sum again."""
+
+import copy
+import json
+from pathlib import Path
+
+import pytest
+
+from harness.cluster import Cluster, run_command
+
+SUMMED_LABEL = {
+    "id": "int",
+    "props": {"total": "int", "at": "timestamp"},
+    "merge": {"total": "sum"},
+}
+SCHEMA = {
+    "nodes": {"A": SUMMED_LABEL},
+    "edges": {"SENT": {"endpoints": [["A", "A"]], "id": "int", "props": {"at": "timestamp"}}},
+}
+SHARD_OPTIONS = ["--shard-count", 1, "--shard-index", 0]
+UTC, BERLIN = ["--timezone", "UTC"], ["--timezone", "Europe/Berlin"]
+
+
+@pytest.fixture
+def cluster(start_cluster) -> Cluster:
+    cluster = start_cluster(partitions=2, replicas=1, sequencers=1, gateways=1, storage_nodes=1)
+    cluster.create_client().put_schema(SCHEMA)
+    return cluster
+
+
+def run_import(cluster: Cluster, *arguments: object) -> str:
+    return run_command("import", "--url", cluster.get_url(), *arguments).stderr
+
+
+def get_refusal(cluster: Cluster, *arguments: object) -> str:
+    result = run_command("import", "--url", cluster.get_url(), *arguments, check=False)
+    assert result.returncode == 1, result.stderr
+    return result.stderr
+
+
+def fetch_row(cluster: Cluster, query: str) -> list:
+    return cluster.create_client().fetch_rows(query, max_staleness_ms=0)[0]
+
+
+def write_transfers(path: Path, row_count: int) -> list[str]:
+    rows = [f"1,2,2027-01-06 09:{index:02},{index}.50,NA\n" for index in range(row_count)]
+    path.write_text("from,to,at,amount,note\n" + "".join(rows))
+    return ["--edges", f"SENT:A:A={path}", "--id-from", "at,amount,note"]
+
+
+def test_key_columns_keep_their_types_through_schema_changes(cluster: Cluster, tmp_path: Path):
+    run_import(cluster, *write_transfers(tmp_path / "a.csv", 2), *UTC)
+    schema = copy.deepcopy(SCHEMA)
+    schema["edges"]["SENT"]["props"] = {"amount": "float"}
+    (tmp_path / "schema.json").write_text(json.dumps(schema))
+    run_command("schema", tmp_path / "schema.json", "--allow-data-loss", "--url", cluster.get_url())
+    query = "MATCH ()-[s:SENT]->() RETURN count(s), sum(s.amount)"
+    for row_count, total in [(2, 2.0), (3, 4.5)]:
+        run_import(cluster, *write_transfers(tmp_path / "a.csv", row_count), *UTC)
+        assert fetch_row(cluster, query) == [row_count, total]
+
+
+@pytest.mark.parametrize("first_options", [[], SHARD_OPTIONS], ids=["log", "bulk"])
+def test_file_is_refused_under_other_ids(cluster: Cluster, tmp_path: Path, first_options: list):
+    arguments = write_transfers(tmp_path / "a.csv", 2)
+    run_import(cluster, *arguments, *UTC, *first_options)
+    for options in [BERLIN, [*UTC, "--null", "NA"]]:
+        assert "--new-ids" in get_refusal(cluster, *arguments, *options)
+    query = "MATCH ()-[s:SENT]->() RETURN count(s)"
+    assert fetch_row(cluster, query) == [2]
+    run_import(cluster, *arguments, *BERLIN, "--new-ids")
+    run_import(cluster, *arguments, *BERLIN)
+    assert "--new-ids" in get_refusal(cluster, *arguments, *UTC)
+    assert fetch_row(cluster, query) == [4]
+
+
+@pytest.mark.parametrize("first_options", [[], SHARD_OPTIONS], ids=["log", "bulk"])
+def test_file_adds_to_a_sum_once_per_run(cluster: Cluster, tmp_path: Path, first_options: list):
+    def write_day(day: int) -> Path:
+        path = tmp_path / f"days/day={day}/part.csv"
+        path.parent.mkdir(parents=True)
+        path.write_text("id,total,at\n1,5,2027-01-06 09:30\n")
+        return path
+
+    def fetch_total() -> int:
+        return fetch_row(cluster, "MATCH (a:A) RETURN a.total")[0]
+
+    path = write_day(1)
+    arguments = ["--nodes", f"A={tmp_path}/days", "--column", "day="]
+    run_import(cluster, *arguments, *UTC, *first_options)
+    assert "--run 2" in get_refusal(cluster, "--nodes", f"A={path}", *BERLIN)
+    for day in range(2, 32):
+        write_day(day)
+    for options in [[], ["--run", 1], ["--run", 3]]:
+        error = get_refusal(cluster, *arguments, *UTC, *options)
+        assert f"{path}: " in error and "--run 2" in error
+    assert fetch_total() == 5
+    for _ in range(2):
+        run_import(cluster, *arguments, *UTC, "--run", 2)
+    assert "--run 3" in run_import(cluster, *arguments, *UTC)
+    assert "--run 3" in get_refusal(cluster, "--nodes", f"A={tmp_path}/days/day=9", *BERLIN)
+    assert fetch_total() == 5 * 32
+    run_import(cluster, "--nodes", f"A={write_day(32)}", *BERLIN)
+    assert fetch_total() == 5 * 33
