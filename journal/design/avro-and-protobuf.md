@@ -7,6 +7,8 @@ The options below were compared by reading the libraries' sources. Avro's [speed
 
 ## Avro
 
+[closed-decoders.md](closed-decoders.md) later replaced libavro.
+
 libavro's generic values allocate whatever a count claims: eight bytes of `array<null>` took 670 MB. They recurse as deeply as the message does.
 
 | Option | Outcome |
@@ -75,4 +77,4 @@ The driver now produces message by message. The server has no producer.
 
 ## Not built
 
-Times and decimals that Connect's Protobuf converter marks in field options are plain numbers. A topic's partitions are not shared among gateways.
+A topic's partitions are not shared among gateways.

@@ -9,6 +9,7 @@
 #include "base/text.h"
 #include "cypher/functions/function_tables.h"
 #include "cypher/functions/operators.h"
+#include "cypher/value/decimal.h"
 
 namespace epochgraph {
 namespace {
@@ -29,8 +30,9 @@ double convert_to_radians(double degrees) { return degrees * (std::numbers::pi /
 
 Value compute_absolute(FunctionArguments arguments, const FunctionContext&) {
   const Value& number = arguments[0];
-  if (number.is_float()) return Value::make_float(std::fabs(number.get_float()));
-  return number.get_int() < 0 ? apply_operator(UnaryOperator::kNegate, number) : number;
+  if (number.is_float() && !is_decimal(number))
+    return Value::make_float(std::fabs(number.get_float()));
+  return number.get_number() < 0 ? apply_operator(UnaryOperator::kNegate, number) : number;
 }
 
 Value compute_sign(FunctionArguments arguments, const FunctionContext&) {

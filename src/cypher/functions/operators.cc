@@ -9,6 +9,7 @@
 #include "cypher/functions/regex.h"
 #include "cypher/value/comparison.h"
 #include "cypher/value/datetime.h"
+#include "cypher/value/decimal.h"
 #include "cypher/value/duration.h"
 #include "cypher/value/unicode.h"
 
@@ -104,6 +105,12 @@ Value compute_arithmetic(BinaryOperator binary_operator, const Value& left, cons
     return compute_integers(binary_operator, left.get_int(), right.get_int());
   }
   if (left.is_number() && right.is_number()) {
+    if ((is_decimal(left) || is_decimal(right)) && binary_operator != kPower) [[unlikely]] {
+      const auto decimal_operator =
+          static_cast<DecimalOperator>(static_cast<int>(binary_operator) - static_cast<int>(kAdd));
+      if (std::optional<Value> result = compute_decimals(decimal_operator, left, right))
+        return *std::move(result);
+    }
     return Value::make_float(
         compute_floats(binary_operator, left.get_number(), right.get_number()));
   }

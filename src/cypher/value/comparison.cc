@@ -8,6 +8,7 @@
 #include <tuple>
 
 #include "base/hash.h"
+#include "cypher/value/decimal.h"
 #include "cypher/value/duration.h"
 #include "cypher/value/time_zone.h"
 
@@ -39,6 +40,8 @@ std::partial_ordering compare_numbers(const Value& left, const Value& right) {
     return compare_int_to_float(left.get_int(), right.get_float());
   }
   if (right.is_int()) return 0 <=> compare_int_to_float(right.get_int(), left.get_float());
+  if (is_decimal(left) && is_decimal(right)) [[unlikely]]
+    return compare_decimals(left, right);
   return left.get_float() <=> right.get_float();
 }
 

@@ -92,6 +92,10 @@ class Value {
   static Value make_float(double value) {
     return {std::bit_cast<std::uint64_t>(value), make_tail(ValueType::kFloat)};
   }
+  // Only copies keep `tag`, and no comparison, hash or encoding sees it. See decimal.h.
+  static Value make_tagged_float(double value, std::uint32_t tag) {
+    return {std::bit_cast<std::uint64_t>(value), make_tail(ValueType::kFloat) | tag};
+  }
   static Value make_datetime(TimestampMs value, std::int32_t offset_seconds = 0) {
     return make_temporal(ValueType::kDateTime, value, {offset_seconds});
   }
@@ -159,6 +163,7 @@ class Value {
   bool get_bool() const { return word_ != 0; }
   std::int64_t get_int() const { return static_cast<std::int64_t>(word_); }
   double get_float() const { return std::bit_cast<double>(word_); }
+  std::uint32_t get_float_tag() const { return static_cast<std::uint32_t>(tail_); }  // Or 0.
   double get_number() const { return is_int() ? static_cast<double>(get_int()) : get_float(); }
   TimestampMs get_datetime() const { return get_int(); }  // Of any temporal value.
   TimeZone get_time_zone() const {

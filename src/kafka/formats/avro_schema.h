@@ -1,7 +1,7 @@
-// An Avro schema of libavro, with the logical types that the library discards.
+// The types of a registered Avro schema. Only the attributes that decoding needs are read, so a
+// default, a documentation string or the spelling of a name cannot make a schema unreadable.
 #pragma once
 
-#include <avro.h>
 #include <simdjson.h>
 
 #include <deque>
@@ -12,33 +12,71 @@
 
 namespace epochgraph {
 
+enum class AvroKind : std::uint8_t {
+  kNull,
+  kBoolean,
+  kInt,
+  kLong,
+  kFloat,
+  kDouble,
+  kBytes,
+  kString,
+  kFixed,
+  kEnum,
+  kRecord,
+  kArray,
+  kMap,
+  kUnion
+};
+
+// The logical types other than times.
+enum class AvroLogicalType : std::uint8_t {
+  kNone,
+  kDecimal,
+  kBigDecimal,
+  kVariableScaleDecimal,
+  kUuid
+};
+
 struct AvroType {
-  avro_schema_t schema = nullptr;  // No link.
-  avro_type_t kind = AVRO_NULL;
+  AvroKind kind = AvroKind::kNull;
   // The fields of a record, the branches of a union, or the members of an array or a map.
   std::vector<const AvroType*> children;
   std::vector<std::string_view> names;  // Of a record's fields, or an enum's symbols.
   // Of a record, sorted.
   std::vector<std::pair<std::string_view, std::size_t>> field_indexes;
+  std::uint64_t fixed_size = 0;
   const TemporalEncoding* temporal_encoding = nullptr;
-  std::optional<std::int64_t> decimal_scale;
-  bool is_variable_scale_decimal = false;
-  bool is_uuid = false;
+  AvroLogicalType logical_type = AvroLogicalType::kNone;
+  std::optional<std::int64_t> decimal_scale;  // Absent if the schema's scale is no integer.
 };
 
 class AvroSchema {
  public:
-  // Throws ErrorException.
+  // Throws ErrorException with kUnskippableCode.
   explicit AvroSchema(const RegisteredSchema& registered);
 
   const AvroType& get_root() const { return *root_; }
+  RecordTypes list_record_types() const;
 
  private:
-  const AvroType* add_type(avro_schema_t schema, simdjson::dom::element json);
+  struct NamedType {
+    const AvroType* type = nullptr;
+    simdjson::dom::element definition;
+    std::size_t file_index = 0;
+    bool is_ambiguous = false;  // An earlier definition of the name differs.
+  };
 
-  std::unique_ptr<avro_obj_t, int (*)(avro_schema_t)> schema_{nullptr, avro_schema_decref};
+  const AvroType* add_type(simdjson::dom::element json, std::string_view enclosing_namespace);
+  const AvroType* add_named_type(simdjson::dom::element json, AvroKind kind,
+                                 std::string_view enclosing_namespace);
+  const AvroType* find_named_type(std::string_view name,
+                                  std::string_view enclosing_namespace) const;
+
+  simdjson::dom::document document_;  // Owns the names.
   std::deque<AvroType> types_;
-  std::map<avro_schema_t, const AvroType*> named_types_;
+  std::map<std::string, NamedType> named_types_;  // The latest definition of each full name.
+  std::size_t file_index_ = 0;                    // Of the file that is being read.
   const AvroType* root_ = nullptr;
 };
 

@@ -3,7 +3,7 @@
 
 #include <random>
 
-#include "cypher/value/value_json.h"
+#include "kafka/formats/generated_message_fixture.h"
 #include "kafka/formats/message_decoder.h"
 #include "kafka/mapping/mapping_test_fixture.h"
 
@@ -12,6 +12,7 @@ namespace {
 
 using std::string_literals::operator""s;
 using testing::HasSubstr;
+using testing::MatchesRegex;
 
 std::string encode_unsigned(std::uint64_t bits) {
   std::string bytes;
@@ -51,11 +52,9 @@ class BinaryFormatTest : public testing::Test {
       return decoder_.decode_value("\0\0\0\0"s + static_cast<char>(id_) + payload, format,
                                    projection_);
     });
-    if (!value) return "invalid: " + value.get_error().message;
-    std::string json;
-    JsonWriter writer(json);
-    write_value_json(writer, *value, Schema());
-    return json;
+    if (value) return format_json(*value);
+    const Error& error = value.get_error();
+    return (error.code == kUnskippableCode ? "unskippable: " : "invalid: ") + error.message;
   }
   std::string decode_avro(std::string_view schema, const std::string& payload,
                           std::string_view references = "[]") {
@@ -156,11 +155,12 @@ TEST_F(BinaryFormatTest, MalformedAvroIsInvalid) {
 TEST_F(BinaryFormatTest, SmallMessageCannotClaimMuchMemory) {
   const std::string huge_count = encode_long(std::int64_t{1} << 40);
   for (const char* schema :
-       {R"({"type": "array", "items": "null"})", R"("bytes")",
+       {R"({"type": "array", "items": "null"})",
         R"({"type": "array", "items": {"type": "record", "name": "E", "fields": []}})",
         R"({"type": "record", "name": "R", "fields": [{"name": "r", "type": "R"}]})"}) {
     EXPECT_THAT(decode_avro(schema, huge_count), HasSubstr("claims over")) << schema;
   }
+  EXPECT_THAT(decode_avro(R"(["bytes"])", encode_long(0) + huge_count), HasSubstr("not match"));
   EXPECT_THAT(decode_avro(R"("string")", encode_long(-1)), HasSubstr("invalid"));
   std::string schema = R"(syntax = "proto3"; message L { repeated W w = 1; } message W {)";
   for (int number = 1; number <= 1000; ++number) schema += fmt::format("int64 f{0} = {0};", number);
@@ -220,6 +220,205 @@ TEST_F(BinaryFormatTest, MalformedProtobufIsInvalid) {
   EXPECT_THAT(decode_protobuf("message {", "\0"s), HasSubstr("line 1"));
 }
 
+TEST_F(BinaryFormatTest, AvroSchemaNeedsOnlyWhatDecodingUses) {
+  EXPECT_EQ(decode_avro(R"({"type": "error", "name": "E-1", "doc": "\ud800", "fields": [
+      {"name": "gebühr", "default": "\u0000", "type": [{"type": "bytes", "scale": 2,
+        "logicalType": "decimal", "connect.default": "\u0000"}, "null"]},
+      {"name": "limit", "type": "int", "default": 100000000000000000000}]})",
+                        encode_long(0) + encode_text("\x04\xe2") + encode_long(7)),
+            R"({"gebühr":12.5,"limit":7})");
+  EXPECT_EQ(decode_avro(R"({"type": "record", "name": "a.R", "fields": [
+      {"name": "x", "type": {"type": "enum", "name": "E", "namespace": "", "symbols": ["S"]}},
+      {"name": "y", "type": "E"}, {"name": "z", "type": {"type": ".E"}}]})",
+                        "\0\0\0"s),
+            R"({"x":"S","y":"S","z":"S"})");
+}
+
+TEST_F(BinaryFormatTest, AvroReferencesMayDefineOneTypeTwice) {
+  const auto decode_with_sizes = [&](int first_size, int second_size) {
+    for (const auto& [name, size] : {std::pair("A", first_size), std::pair("B", second_size)}) {
+      register_schema(fmt::format("/subjects/{}/versions/1?deleted=true", name), "AVRO",
+                      fmt::format(R"({{"type": "fixed", "name": "F", "size": {}}})", size));
+    }
+    return decode_avro(R"("F")", "abc",
+                       R"([{"name": "A", "subject": "A", "version": 1},
+                           {"name": "B", "subject": "B", "version": 1}])");
+  };
+  EXPECT_EQ(decode_with_sizes(3, 3), R"("YWJj")");
+  EXPECT_THAT(decode_with_sizes(2, 3), MatchesRegex("unskippable.*two different definitions"));
+}
+
+TEST_F(BinaryFormatTest, AvroBytesAtTheRootHaveNoLength) {
+  EXPECT_EQ(decode_avro(R"("bytes")", "\2a"), R"("AmE=")");
+  EXPECT_EQ(decode_avro(R"({"type": "bytes"})", ""), R"("")");
+  EXPECT_EQ(decode_avro(R"(["bytes"])", "\0\2a"s), R"("YQ==")");
+}
+
+TEST_F(BinaryFormatTest, AvroValuesAreExactOrRefused) {
+  // The count -2 precedes the size of its block.
+  EXPECT_EQ(decode_avro(R"({"type": "map", "values": "int"})",
+                        encode_long(-2) + encode_long(8) + encode_text("k") + encode_long(1) +
+                            encode_text("k\0x"s) + encode_long(2) + encode_long(0)),
+            R"({"k":1,"k\u0000x":2})");
+  EXPECT_THAT(decode_avro(R"("int")", encode_long(INT64_MAX)), HasSubstr("does not match"));
+  EXPECT_THAT(decode_avro(R"("boolean")", "\2"), HasSubstr("does not match"));
+  const auto decode_decimal = [&](std::string_view attributes, const std::string& bytes) {
+    return decode_avro(fmt::format(R"({{"type": "bytes", {}}})", attributes), bytes);
+  };
+  EXPECT_EQ(decode_decimal(R"("logicalType": "decimal")", "\x04\xe2"), "1250");
+  EXPECT_EQ(decode_decimal(R"("logicalType": "decimal", "scale": "2")", "\x04\xe2"), "12.5");
+  EXPECT_EQ(decode_decimal(R"("connect.name": "org.apache.kafka.connect.data.Decimal",
+                              "connect.parameters": {"scale": "2"})",
+                           "\x04\xe2"),
+            "12.5");
+  EXPECT_EQ(decode_decimal(R"("logicalType": "big-decimal")", encode_text("\x04\xe2") + "\4"),
+            "12.5");
+  for (const char* scale : {"2.5", "null", R"("two")"}) {
+    EXPECT_THAT(decode_decimal(R"("logicalType": "decimal", "scale": )"s + scale, "\1"),
+                MatchesRegex("unskippable.*scale.*"));
+  }
+}
+
+TEST_F(BinaryFormatTest, UncompilableSchemaIsNotSkipped) {
+  EXPECT_THAT(decode_avro(R"("x.Card")", ""), MatchesRegex("unskippable.*x.Card.*not defined"));
+  for (const char* schema : {"", "{", R"("int", "int")", "7", R"({"type": "array"})"})
+    EXPECT_THAT(decode_avro(schema, ""), MatchesRegex("unskippable.*malformed.*")) << schema;
+  EXPECT_THAT(decode_avro(std::string(100'000, '[') + std::string(100'000, ']'), ""),
+              MatchesRegex("unskippable.*"));
+  EXPECT_THAT(decode_protobuf("// Cards\nedition = \"2023\"; message P {}", "\0"s),
+              MatchesRegex("unskippable.*uses editions.*"));
+  EXPECT_THAT(decode_protobuf("message {", "\0"s), MatchesRegex("unskippable.*"));
+}
+
+TEST_F(BinaryFormatTest, NoProtobufSchemaEndsTheProcess) {
+  EXPECT_THAT(decode_protobuf(R"(syntax = "proto3"; package google.type;
+      message Date { Date year = 1; int32 month = 2; int32 day = 3; })",
+                              "\0"s),
+              MatchesRegex("unskippable.*lacks the int32 field year"));
+  EXPECT_EQ(decode_protobuf(R"(syntax = "proto2"; message P { optional P p = 1 [weak = true]; })",
+                            "\0"s + encode_field(1, "")),
+            R"({"p":{"p":null}})");
+  const auto decode_chain = [&](int type_count) {
+    std::string schema = R"(syntax = "proto3"; message M0 { M1 m = 1; })";
+    for (int index = 1; index < type_count; ++index)
+      schema += fmt::format("message M{}{{M{} m=1;}}", index, (index + 1) % type_count);
+    return decode_protobuf(schema, "\0"s);
+  };
+  EXPECT_EQ(decode_chain(8192), R"({"m":null})");
+  EXPECT_THAT(decode_chain(100'000), HasSubstr("over 8192 message types"));
+  std::string package = "a";
+  for (int depth = 0; depth < 100'000; ++depth) package += ".a";
+  EXPECT_THAT(decode_protobuf(fmt::format("package {}; message P {{}}", package), "\0"s),
+              MatchesRegex("unskippable.*"));
+}
+
+TEST_F(BinaryFormatTest, ProtobufIndexesCountTheDeclaredMessages) {
+  const std::string indexes = encode_long(2) + encode_long(0) + encode_long(1);
+  EXPECT_EQ(decode_protobuf(R"(syntax = "proto3"; message P { map<string, int32> tags = 1;
+      message A { int32 a = 1; } message B { int32 b = 1; } })",
+                            indexes),
+            R"({"b":0})");
+  // The registry prints the descriptor of a generated class so.
+  EXPECT_EQ(decode_protobuf(R"(syntax = "proto3"; message P { repeated .P.TagsEntry tags = 1;
+      message TagsEntry { option map_entry = true; string key = 1; int32 value = 2; }
+      message A { P p = 1; } message B { int32 b = 1; } })",
+                            indexes + encode_field(1, encode_field(1, encode_field(1, "k")))),
+            R"({"p":{"tags":{"k":0}}})");
+}
+
+TEST_F(BinaryFormatTest, ProtobufFieldNeverLooksUnsetByMistake) {
+  const auto decode_field = [&](std::string_view declaration, const std::string& payload) {
+    return decode_protobuf(fmt::format(R"(import "google/type/dayofweek.proto";
+        import "google/type/latlng.proto"; enum E {{ X = 0; }} message P {{ {} }})",
+                                       declaration),
+                           "\0"s + payload);
+  };
+  EXPECT_EQ(decode_field("repeated google.type.DayOfWeek f = 1;", encode_field(1, 3)),
+            R"({"f":["WEDNESDAY"]})");
+  EXPECT_EQ(decode_field("map<int32, google.type.LatLng> f = 1;", encode_field(1, "")),
+            R"({"f":{"0":{"latitude":0.0,"longitude":0.0}}})");
+  for (const char* declaration : {"map<int32, x.T> f = 1;", "optional x.T f = 1 [default = A];"})
+    EXPECT_THAT(decode_field(declaration, ""), MatchesRegex("unskippable.*lacks the type x.T"));
+  EXPECT_THAT(decode_field("optional E f = 1;", encode_field(1, 4)), HasSubstr("has no value 4"));
+  EXPECT_THAT(decode_field("map<int32, E> f = 1;", encode_field(1, encode_field(2, 4))),
+              HasSubstr("has no value 4"));
+  EXPECT_THAT(decode_field("optional string f = 1;", encode_field(1, 4)), HasSubstr("not match"));
+  EXPECT_EQ(decode_field("oneof o { int32 f = 1 [default = 5]; }", ""), R"({"f":null})");
+}
+
+TEST_F(BinaryFormatTest, ProtobufOfKafkaConnectKeepsItsMeaning) {
+  EXPECT_EQ(
+      decode_protobuf(R"(syntax = "proto3"; import "google/type/timeofday.proto";
+      import "confluent/meta.proto";
+      message Value { google.type.TimeOfDay a = 1; VariableScaleDecimal b = 2;
+        int64 c = 3 [(confluent.field_meta) = {doc: "d", params: [
+          {key: "connect.name", value: "io.debezium.time.MicroTimestamp"}]}];
+        int32 id = 4 [(confluent.field_meta).params = {key: "connect.type", value: "int16"}];
+        int32 _id = 5; string snapshot = 6 [default = "false"];
+        message VariableScaleDecimal { int32 scale = 1; bytes value = 2; } })",
+                      "\0"s + encode_field(1, encode_field(1, 9) + encode_field(4, 5'000'000)) +
+                          encode_field(2, encode_field(1, 2) + encode_field(2, "\x04\xe2")) +
+                          encode_field(3, 1'700'000'000'123'999)),
+      R"({"_id":0,"a":"09:00:00.005","b":12.5,"c":"2023-11-14T22:13:20.123Z","id":0,)"
+      R"("snapshot":"false"})");
+}
+
+TEST_F(BinaryFormatTest, RenamedOptionalFieldIsFoundInEarlierVersions) {
+  const auto load_last_version = [&](const std::vector<std::string>& versions,
+                                     const FieldNames& names) {
+    for (std::size_t index = 0; index < versions.size(); ++index) {
+      const std::string text =
+          fmt::format(R"(syntax = "proto3"; message P {{ {} }})", versions[index]);
+      register_schema(fmt::format("/subjects/s/versions/{}?deleted=true", index + 1), "PROTOBUF",
+                      text);
+      register_schema(fmt::format("/schemas/ids/{}", ++id_), "PROTOBUF", text);
+    }
+    responses_[fmt::format("/schemas/ids/{}/versions", id_)] =
+        fmt::format(R"([{{"subject": "s", "version": {}}}])", versions.size());
+    const Status status = registry_.load_schema(id_, {names, names});
+    return status ? "loaded" : status.get_error().message;
+  };
+  const std::string old_field = "int32 amount = 1;";
+  const std::string new_field = "int32 total = 2;";
+  const auto names_both_fields = MatchesRegex(".*lost the field .amount.*gained .total.*");
+  EXPECT_THAT(load_last_version({old_field, new_field}, {"amount"}), names_both_fields);
+  EXPECT_THAT(load_last_version({old_field, old_field + new_field, new_field}, {"amount"}),
+              names_both_fields);
+  EXPECT_EQ(load_last_version({old_field, new_field}, {"amount", "total"}), "loaded");
+  EXPECT_EQ(load_last_version({old_field, new_field}, {"other"}), "loaded");
+  EXPECT_EQ(load_last_version({old_field + new_field, new_field}, {"amount"}), "loaded");
+  EXPECT_EQ(load_last_version({new_field, old_field + new_field}, {"amount"}), "loaded");
+  // This registry does not list the schema's versions.
+  register_schema("/schemas/ids/99", "PROTOBUF", "message P { optional int32 total = 1; }");
+  EXPECT_TRUE(registry_.load_schema(99, {{"amount"}, {"amount"}}));
+}
+
+TEST_F(BinaryFormatTest, FullCacheEvictsOnlyItsExcess) {
+  constexpr std::uint32_t kSchemaCount = 17;
+  for (std::uint32_t id = 1; id <= kSchemaCount; ++id) {
+    register_schema(fmt::format("/schemas/ids/{}", id), "AVRO",
+                    R"("int")" + std::string(1'000'000, ' '));
+    ASSERT_TRUE(registry_.load_schema(id));
+  }
+  registry_.evict_schemas();
+  std::uint32_t loaded_count = 0;
+  for (std::uint32_t id = 1; id <= kSchemaCount; ++id)
+    loaded_count += registry_.find_schema(id) != nullptr ? 1 : 0;
+  EXPECT_EQ(loaded_count, kSchemaCount - 1);
+}
+
+TEST_F(BinaryFormatTest, PermanentRegistryErrorIsNoOutage) {
+  EXPECT_EQ(registry_.load_schema(1U << 31).get_error().code, ErrorCode::kNotFound);
+  register_schema("/schemas/ids/1", "AVRO", std::string(5 << 20, ' '));
+  EXPECT_EQ(registry_.load_schema(1).get_error().code, ErrorCode::kNotFound);
+  SchemaRegistry registry([](const std::string& path) -> Result<RegistryResponse> {
+    if (path.starts_with("/subjects")) return RegistryResponse{404, R"({"error_code": 40402})"};
+    return RegistryResponse{
+        200, R"({"schema": "", "references": [{"name": "A", "subject": "A", "version": 1}]})"};
+  });
+  EXPECT_EQ(registry.load_schema(1).get_error().code, ErrorCode::kNotFound);
+}
+
 TEST_F(BinaryFormatTest, OnlyTheRegistryCanDenyASchema) {
   EXPECT_EQ(registry_.load_schema(404).get_error().code, ErrorCode::kNotFound);
   EXPECT_EQ(registry_.load_schema(1).get_error().code, ErrorCode::kUnavailable);
@@ -236,6 +435,27 @@ TEST_F(MessageMapperTest, ReadsOnlyTheNamedHeaders) {
   EXPECT_THAT(evaluate_text("headers.trace", message), HasSubstr("is not UTF-8"));
   EXPECT_THAT(evaluate_text("headers.other", message), HasSubstr("headers.other is absent"));
   EXPECT_EQ(test_condition("has(headers.other)", {}), "skipped");
+}
+
+TEST_F(MessageMapperTest, EveryFormOfThePlaceholderEndsARead) {
+  const std::string text = R"("__debezium_unavailable_value")";
+  const std::string codes = fmt::format("[{:d}]", fmt::join(text.substr(1, text.size() - 2), ","));
+  const std::string map = fmt::format("{{{0}:{0}}}", text);
+  for (const std::string& form :
+       {codes, map, format_json(Value::make_string(map)), "[" + text + "]",
+        R"(["b68a35a7-17ad-35b3-af2a-ae46edb4545a"])"s,
+        quote_text(absl::BytesToHexString("__debezium_unavailable_value")),
+        fmt::format(R"([{{"key":{0},"value":{0}}}])", text)}) {
+    const std::string json = fmt::format(R"({{"after": {{"f": {}}}}})", form);
+    for (const char* expression : {"toString(size(value.after.f))", "toString(value.after.f[1])",
+                                   "coalesce(optional(value.after.f.color), null)"}) {
+      EXPECT_EQ(evaluate_text(expression, {.value = json}), "omitted") << json << expression;
+    }
+  }
+  options_.value_format = MessageFormat::kJson;
+  const std::string dates = fmt::format(
+      R"({{"schema": {{"items": {{"name": "io.debezium.time.Date"}}}}, "payload": {}}})", codes);
+  EXPECT_EQ(evaluate_text("toString(value.payload[0])", {.value = dates}), "omitted");
 }
 
 TEST_F(MessageMapperTest, PlaceholderOfAnUnchangedValueIsNeverStored) {

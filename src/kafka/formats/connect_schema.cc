@@ -1,6 +1,5 @@
 #include "kafka/formats/connect_schema.h"
 
-#include <absl/strings/escaping.h>
 #include <absl/strings/numbers.h>
 
 #include <map>
@@ -12,18 +11,10 @@ namespace epochgraph {
 namespace {
 
 using JsonResult = simdjson::simdjson_result<simdjson::dom::element>;
-constexpr ErrorCode kInvalid = ErrorCode::kInvalidEvent;
 
 std::string_view get_text(JsonResult json) {
   std::string_view text;
   return json.get(text) == simdjson::SUCCESS ? text : "";
-}
-
-Value convert_base64_decimal(std::string_view base64, std::optional<std::int64_t> scale) {
-  std::string bytes;
-  if (!absl::Base64Unescape(std::string(base64), &bytes))
-    throw_error(kInvalid, "a decimal must have a scale, and 1 to 16 bytes in base64");
-  return convert_decimal(bytes, scale);
 }
 
 // One schema of the document. It is indexed when a value first needs it, so that neither an unread
@@ -44,7 +35,9 @@ class LogicalType {
     if (const TemporalEncoding* encoding = find_temporal_encoding(name_))
       return convert_temporal(*encoding, value);
     // With decimal.format=NUMERIC, a decimal is a JSON number.
-    if (name_ == kConnectDecimalName && !value.is_number())
+    if (name_ == kConnectDecimalName && value.is_float())
+      return convert_json_decimal(value.get_float());
+    if (name_ == kConnectDecimalName && !value.is_int())
       return convert_base64_decimal(get_text(json), scale_);
     if (name_ == kVariableScaleDecimalName) {
       const auto scale = json["scale"].get_int64();

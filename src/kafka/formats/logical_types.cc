@@ -9,6 +9,7 @@
 #include <cmath>
 
 #include "cypher/value/datetime.h"
+#include "cypher/value/decimal.h"
 
 namespace epochgraph {
 
@@ -73,15 +74,32 @@ Value convert_decimal(std::string_view bytes, std::optional<std::int64_t> scale)
   unsigned __int128 bits = (bytes[0] & 0x80) != 0 ? ~static_cast<unsigned __int128>(0) : 0;
   for (const char byte : bytes) bits = bits << 8 | static_cast<unsigned char>(byte);
   const auto unscaled = static_cast<__int128>(bits);
-  if (*scale == 0) {
-    const auto integer = static_cast<std::int64_t>(unscaled);
-    if (integer != unscaled) throw_error(kInvalid, "a decimal of scale 0 exceeds 64 bits");
-    return Value::make_int(integer);
-  }
-  double number = 0;
-  if (!absl::SimpleAtod(fmt::format("{}e{}", unscaled, -*scale), &number) || std::isinf(number))
-    throw_error(kInvalid, "a decimal of scale {} exceeds the range of a float", *scale);
-  return Value::make_float(number);
+  if (*scale == 0 && unscaled == static_cast<std::int64_t>(unscaled))
+    return Value::make_int(static_cast<std::int64_t>(unscaled));
+  std::optional<Value> value = make_decimal({unscaled, static_cast<std::int32_t>(*scale)});
+  if (!value) throw_error(kInvalid, "a decimal of scale {} exceeds the range of a float", *scale);
+  return *std::move(value);
+}
+
+Value convert_base64_decimal(std::string_view base64, std::optional<std::int64_t> scale) {
+  std::string bytes;
+  if (!absl::Base64Unescape(std::string(base64), &bytes))
+    throw_error(kInvalid, "a decimal must have a scale, and 1 to 16 bytes in base64");
+  return convert_decimal(bytes, scale);
+}
+
+Value convert_json_decimal(double number) {
+  // A float identifies every decimal of up to 15 digits. The text is d.dddddddddddddde+xx.
+  constexpr int kFractionDigitCount = 14;
+  constexpr double kMaxMagnitude = 1e15;
+  std::string text = fmt::format("{:.{}e}", number, kFractionDigitCount);
+  double parsed = 0;
+  if (std::abs(number) >= kMaxMagnitude || !absl::SimpleAtod(text, &parsed) || parsed != number)
+    return make_rounded_decimal(number);
+  std::erase(text, '.');
+  const int exponent = std::stoi(text.substr(text.find('e') + 1));
+  return make_decimal({std::stoll(text), kFractionDigitCount - exponent})
+      .value_or(make_rounded_decimal(number));
 }
 
 Value convert_single_precision(float number) {
@@ -97,14 +115,6 @@ Value convert_bytes(std::string_view bytes) {
 Value convert_text(std::string_view text) {
   if (!simdjson::validate_utf8(text)) throw_error(kInvalid, "a string is not UTF-8");
   return Value::make_string(text);
-}
-
-bool is_unchanged_value_placeholder(const Value& value) {
-  if (value.is_list() && value.get_elements().size() == 1 && value.get_elements()[0].is_string())
-    return is_unchanged_value_placeholder(value.get_elements()[0]);
-  // The second is the first in base64, for a column of bytes.
-  return value.is_string() && (value.get_string() == "__debezium_unavailable_value" ||
-                               value.get_string() == "X19kZWJleml1bV91bmF2YWlsYWJsZV92YWx1ZQ==");
 }
 
 }  // namespace epochgraph

@@ -22,14 +22,14 @@ Value convert_temporal(const TemporalEncoding& encoding, const Value& value);
 
 // `bytes` are the unscaled integer in big-endian two's complement.
 Value convert_decimal(std::string_view bytes, std::optional<std::int64_t> scale);
+Value convert_base64_decimal(std::string_view base64, std::optional<std::int64_t> scale);
+// For a decimal that the JSON parser has rounded to `number`.
+Value convert_json_decimal(double number);
 // The float that the shortest decimal text of `number` denotes, as in JSON.
 Value convert_single_precision(float number);
 // Bytes become base64 text, as in JSON.
 Value convert_bytes(std::string_view bytes);
 // Fails unless `text` is UTF-8.
 Value convert_text(std::string_view text);
-
-// True for what Debezium sends instead of a large value that an update has not changed.
-bool is_unchanged_value_placeholder(const Value& value);
 
 }  // namespace epochgraph

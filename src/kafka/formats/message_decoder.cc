@@ -10,8 +10,6 @@ namespace epochgraph {
 namespace {
 
 constexpr ErrorCode kInvalid = ErrorCode::kInvalidEvent;
-constexpr std::size_t kMaxDecoderCount = 256;
-constexpr std::size_t kMaxCompiledBytes = std::size_t{2} << 20;
 
 // A registry's prefix, a binary integer and UTF-16 are often valid UTF-8, but have a zero byte.
 Value decode_text(std::string_view part_name, std::string_view bytes) {
@@ -41,36 +39,25 @@ Value MessageDecoder::decode_json(std::string_view part_name, std::string_view b
   return format == MessageFormat::kJson ? apply_connect_schema(*json, value) : value;
 }
 
-Result<std::unique_ptr<SchemaDecoder>>& MessageDecoder::get_decoder(
-    std::uint32_t id, const RegisteredSchema& schema) {
-  if (const auto entry = decoders_.find(id); entry != decoders_.end()) return entry->second;
-  if (decoders_.size() >= kMaxDecoderCount || compiled_bytes_ >= kMaxCompiledBytes) {
-    decoders_.clear();
-    compiled_bytes_ = 0;
-  }
-  for (const RegisteredSchema::File& file : schema.files) compiled_bytes_ += file.text.size();
-  const auto create_decoder = schema.type == "AVRO" ? create_avro_decoder : create_protobuf_decoder;
-  return decoders_.emplace(id, catch_error([&] { return create_decoder(schema); })).first->second;
-}
-
 Value MessageDecoder::decode_binary(std::string_view part_name, std::string_view bytes,
                                     MessageFormat format, const MessageProjection& projection) {
   const std::optional<std::uint32_t> id = take_schema_id(bytes);
   if (!id)
     throw_error(kInvalid, "the {} lacks a schema registry's prefix of a zero byte and an id",
                 part_name);
-  const RegisteredSchemaPtr* schema = registry_ != nullptr ? registry_->find_schema(*id) : nullptr;
+  const CompiledSchema* schema = registry_ != nullptr ? registry_->find_schema(*id) : nullptr;
   GRAPH_CHECK(schema != nullptr, "schema {} was not loaded before its message", *id);
   try {
-    if ((*schema)->type != (format == MessageFormat::kAvro ? "AVRO" : "PROTOBUF")) {
-      throw_error(kInvalid, R"(its type is {}, but "{}_format" is "{}")",
-                  quote_text((*schema)->type), part_name, get_format_name(format));
+    if (schema->type != (format == MessageFormat::kAvro ? "AVRO" : "PROTOBUF")) {
+      throw_error(kInvalid, R"(its type is {}, but "{}_format" is "{}")", quote_text(schema->type),
+                  part_name, get_format_name(format));
     }
-    const auto& decoder = get_decoder(*id, **schema);
-    if (!decoder) throw ErrorException(decoder.get_error());
-    return (*decoder)->decode_message(bytes, projection);
+    if (!schema->decoder) throw ErrorException(schema->decoder.get_error());
+    return (*schema->decoder)->decode_message(bytes, projection);
   } catch (const ErrorException& exception) {
-    throw_error(kInvalid, "the {}, of schema {}: {}", part_name, *id, exception.what());
+    const bool is_unskippable = exception.get_error().code == kUnskippableCode;
+    throw_error(is_unskippable ? kUnskippableCode : kInvalid, "the {}, of schema {}: {}", part_name,
+                *id, exception.what());
   }
 }
 
@@ -106,6 +93,13 @@ Value MessageDecoder::decode_key(std::string_view bytes, MessageFormat format,
                 "the key starts with the control character {:#04x}, as binary formats do; if it is "
                 "text, set \"key_format\" to \"text\"",
                 static_cast<int>(bytes[0]));
+  }
+  // The byte H is also the length of an Avro string of 36 bytes.
+  if (bytes.size() > 1 &&
+      std::cmp_equal(ByteReader(bytes).read_signed_varint(), bytes.size() - 1)) {
+    throw_error(kUnskippableCode,
+                "the key is both text and an Avro string without a schema registry's prefix; set "
+                "\"key_format\" to \"text\", and for such a string read substring(key, 1)");
   }
   return key;
 }

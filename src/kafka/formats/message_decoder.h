@@ -26,13 +26,8 @@ class MessageDecoder {
 
   Value decode_binary(std::string_view part_name, std::string_view bytes, MessageFormat format,
                       const MessageProjection& projection);
-  // Fails if the schema is malformed.
-  Result<std::unique_ptr<SchemaDecoder>>& get_decoder(std::uint32_t id,
-                                                      const RegisteredSchema& schema);
 
   const SchemaRegistry* registry_;
-  absl::flat_hash_map<std::uint32_t, Result<std::unique_ptr<SchemaDecoder>>> decoders_;
-  std::size_t compiled_bytes_ = 0;  // Of their schemas' texts.
   simdjson::dom::parser parser_;
 };
 

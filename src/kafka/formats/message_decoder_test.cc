@@ -1,3 +1,5 @@
+#include <absl/strings/escaping.h>
+
 #include "kafka/mapping/mapping_test_fixture.h"
 
 namespace epochgraph {
@@ -31,6 +33,33 @@ TEST_F(MessageMapperTest, RefusesBinaryKeys) {
         "\xff"s}) {
     EXPECT_THAT(evaluate_text("key", {key}), StartsWith("invalid: the key")) << quote_text(key);
   }
+}
+
+TEST_F(MessageMapperTest, KeyThatIsAlsoAnAvroStringNeedsItsFormat) {
+  const std::string id = "c4ca4238-a0b9-2382-0dcc-509a6f75849b";
+  const std::string avro_key = "H" + id;
+  EXPECT_EQ(evaluate_text("key", {id}), quote_text(id));
+  EXPECT_THAT(evaluate_text("key", {avro_key}), HasSubstr("both text and an Avro string"));
+  options_.key_format = MessageFormat::kText;
+  EXPECT_EQ(evaluate_text("substring(key, 1)", {avro_key}), quote_text(id));
+}
+
+TEST_F(MessageMapperTest, DigitsOfADateAndTimeAreNoMilliseconds) {
+  for (const char* number : {"202701060930", "270106093000"}) {
+    for (const char* expression :
+         {"datetime({epochMillis: value})", "datetime.fromEpochMillis(value)"}) {
+      EXPECT_THAT(evaluate_text(fmt::format("toString({})", expression), {{}, number}),
+                  HasSubstr("digits of a date and time"));
+    }
+    EXPECT_THAT(map_message(R"({"op":"upsert_edge","type":"PAID","id":"'p'","props":{"at":"value"},
+        "from":{"label":"Card","id":"'c'"},"to":{"label":"Merchant","id":1}})",
+                            {{}, number}),
+                HasSubstr("digits of a date and time"));
+  }
+  EXPECT_THAT(evaluate_text("toString(datetime({epochMillis: value}))", {{}, "202799060930"}),
+              StartsWith(R"("1976-)"));
+  EXPECT_THAT(evaluate_text("toString(datetime({epochSeconds: value}))", {{}, "202701060"}),
+              StartsWith(R"("1976-)"));
 }
 
 TEST_F(MessageMapperTest, DeclaredFormatsAreExact) {
@@ -69,10 +98,70 @@ TEST_F(MessageMapperTest, ConnectSchemaGivesLogicalTypesTheirMeaning) {
     EXPECT_EQ(convert_field(name, json), quote_text(expected)) << name;
   }
   EXPECT_EQ(convert_field(kDecimal, R"("f/////////8=")", 0), R"("9223372036854775807")");
-  EXPECT_THAT(convert_field(kDecimal, R"("AIAAAAAAAAAA")", 0), HasSubstr("exceeds 64 bits"));
+  EXPECT_EQ(convert_field(kDecimal, R"("AIAAAAAAAAAA")", 0), R"("9223372036854775808")");
   EXPECT_THAT(convert_field(kDecimal, R"("!")"), StartsWith("invalid"));
   EXPECT_THAT(convert_field("io.debezium.time.Date", R"("31")"), StartsWith("invalid"));
   EXPECT_THAT(convert_field("io.debezium.time.Date", "9223372036854775807"), StartsWith("invalid"));
+}
+
+// The payload is a list of Kafka Connect's decimals.
+std::string make_decimal_message(const std::vector<__int128>& unscaled_values, int scale) {
+  std::vector<std::string> members;
+  for (const __int128 unscaled : unscaled_values) {
+    std::string bytes;
+    for (int shift = 120; shift >= 0; shift -= 8) bytes += static_cast<char>(unscaled >> shift);
+    members.push_back(quote_text(absl::Base64Escape(bytes)));
+  }
+  return fmt::format(R"({{"schema": {{"items": {{"name": "org.apache.kafka.connect.data.Decimal",
+      "parameters": {{"scale": "{}"}}}}}}, "payload": [{}]}})",
+                     scale, fmt::join(members, ","));
+}
+
+TEST_F(MessageMapperTest, DecimalsStayExactUntilTheirTarget) {
+  options_.value_format = MessageFormat::kJson;
+  constexpr __int128 kOne = 1'000'000'000;
+  const __int128 id = 1'234'567'890'123'456'781 * kOne;
+  const std::string message = make_decimal_message(
+      {4711 * kOne, id, id * 1000 + kOne / 2, id * 1000, 19'990'000'000, -50, 0}, 9);
+  for (const auto& [expression, expected] : std::vector<std::array<const char*, 2>>{
+           {"d[0]", "4711"},
+           {"d[1]", "1234567890123456781"},
+           {"d[2]", "1234567890123456781000.5"},
+           {"d[3]", "1234567890123456781000"},
+           {"d[5]", "-0.00000005"},
+           {"d[6]", "0"},
+           {"'c-' + coalesce(null, d[2])", "c-1234567890123456781000.5"},
+           {"toStringList(d)[3]", "1234567890123456781000"},
+           {"toInteger(d[2] / 1000)", "1234567890123456781"},
+           {"toInteger(d[4] * 100)", "1999"},
+           {"toInteger(abs(-d[4]) * 100.0)", "1999"},
+           {"d[2] - d[3] + d[4] % 1", "1.49"},
+           {"[d[2] = d[3], d[2] > d[3], d[4] = 19.99] = [false, true, true]", "true"},
+           {"d[0] / 3", "1570.3333333333333"},
+           {"d[0] / 0", "Infinity"},
+           {"toFloat(d[0])", "4711.0"}}) {
+    EXPECT_EQ(evaluate_text(fmt::format("[d IN [value.payload] | toString({})][0]", expression),
+                            {.value = message}),
+              quote_text(expected));
+  }
+  const auto map_id = [&](int index) {
+    return map_message(
+        fmt::format(R"({{"op":"delete_node","label":"Account","id":"value.payload[{}]"}})", index),
+        {.value = message});
+  };
+  EXPECT_THAT(map_id(0), HasSubstr(R"("id":4711})"));
+  EXPECT_THAT(map_id(1), HasSubstr(R"("id":1234567890123456781})"));
+  EXPECT_THAT(map_id(3), HasSubstr("exceeds 64 bits"));
+  EXPECT_THAT(map_id(4), HasSubstr("its value is the float"));
+}
+
+TEST_F(MessageMapperTest, DecimalInAJsonNumberIsExactOrRefused) {
+  options_.value_format = MessageFormat::kJson;
+  const SourceMessage message{.value = R"({"schema": {"items": {"name":
+      "org.apache.kafka.connect.data.Decimal"}}, "payload": [4711.000, 1234567890123456781.0]})"};
+  EXPECT_EQ(evaluate_text("toString(value.payload[0])", message), R"("4711")");
+  EXPECT_THAT(evaluate_text("toString(toInteger(value.payload[1]))", message),
+              HasSubstr("over 15 digits"));
 }
 
 }  // namespace

@@ -1,5 +1,5 @@
 // Decodes the binary messages of one registered schema.
-// Threads: one, as a Value. Errors are thrown as ErrorException.
+// Threads: any. Errors are thrown as ErrorException.
 #pragma once
 
 #include <memory>
@@ -14,11 +14,17 @@ class SchemaDecoder {
   virtual ~SchemaDecoder() = default;
 
   // `bytes` follow the registry's prefix.
-  virtual Value decode_message(std::string_view bytes, const MessageProjection& projection) = 0;
+  virtual Value decode_message(std::string_view bytes,
+                               const MessageProjection& projection) const = 0;
+  virtual RecordTypes list_record_types() const = 0;
 };
 
 std::unique_ptr<SchemaDecoder> create_avro_decoder(const RegisteredSchema& schema);
 std::unique_ptr<SchemaDecoder> create_protobuf_decoder(const RegisteredSchema& schema);
+// Requires the type AVRO or PROTOBUF. Fails with kUnskippableCode.
+inline std::unique_ptr<SchemaDecoder> create_schema_decoder(const RegisteredSchema& schema) {
+  return schema.type == "AVRO" ? create_avro_decoder(schema) : create_protobuf_decoder(schema);
+}
 
 // The memory that decoding a message of `byte_count` bytes may take, before its values are built.
 constexpr std::size_t compute_decoding_limit(std::size_t byte_count) {

@@ -1,5 +1,5 @@
-// The schemas that a source's messages name by id, fetched once from a schema registry.
-// Threads: load_schema and clear_schemas exclude every other call; find_schema is for any thread.
+// The schemas that a source's messages name by id, fetched from a schema registry and compiled.
+// Threads: load_schema and evict_schemas exclude every other call; find_schema is for any thread.
 #pragma once
 
 #include <absl/container/flat_hash_map.h>
@@ -11,6 +11,7 @@
 #include <vector>
 
 #include "base/result.h"
+#include "kafka/formats/renamed_fields.h"
 
 namespace epochgraph {
 
@@ -41,28 +42,40 @@ struct RegisteredSchema {
   std::vector<File> files;  // Each after those that it refers to; the schema itself is the last.
 };
 
-using RegisteredSchemaPtr = std::shared_ptr<const RegisteredSchema>;
+class SchemaDecoder;
+
+struct CompiledSchema {
+  std::string type;
+  Result<std::shared_ptr<const SchemaDecoder>> decoder;
+  std::size_t byte_count = 0;  // Its charge, which follows the size of its texts.
+};
 
 class SchemaRegistry {
  public:
   explicit SchemaRegistry(RegistryClient client) : client_(std::move(client)) {}
 
-  // Fails with kNotFound if the registry has no schema `id`, and otherwise with kUnavailable.
-  Status load_schema(std::uint32_t id);
+  // Fails with kNotFound if the registry lacks schema `id` or one of its references, or if the
+  // schema exceeds the limits; as check_renamed_fields does for one of its last earlier versions;
+  // and otherwise with kUnavailable.
+  Status load_schema(std::uint32_t id, const MappedFieldNames& mapped_names = {});
   // Returns nullptr unless it is loaded.
-  const RegisteredSchemaPtr* find_schema(std::uint32_t id) const;
-  // True if the loaded schemas have reached their limit of memory.
-  bool is_full() const;
-  void clear_schemas();
+  const CompiledSchema* find_schema(std::uint32_t id) const;
+  // Unloads as few schemas as their limit of memory requires.
+  void evict_schemas();
 
  private:
   struct Download;
 
   // Appends the schema at `path` as the file `name`, after its references. Returns its type.
   std::string fetch_file(const std::string& path, std::string name, Download& download);
+  CompiledSchema fetch_schema(const std::string& path);
+  // The paths of the versions before schema `id`, in each of its subjects.
+  std::vector<std::string> list_earlier_versions(std::uint32_t id);
+  void check_earlier_versions(std::uint32_t id, const CompiledSchema& schema,
+                              const MappedFieldNames& mapped_names);
 
   RegistryClient client_;
-  absl::flat_hash_map<std::uint32_t, RegisteredSchemaPtr> schemas_;
+  absl::flat_hash_map<std::uint32_t, CompiledSchema> schemas_;
   std::size_t byte_count_ = 0;
 };
 

@@ -9,6 +9,10 @@
 
 namespace epochgraph {
 
+// The code of a message's error if its schema or the source's definition is at fault. The source
+// then halts, also with "on_invalid": "skip".
+inline constexpr ErrorCode kUnskippableCode = ErrorCode::kInvalidSchema;
+
 struct MessageHeader {
   std::string_view name;
   std::optional<std::string_view> value;

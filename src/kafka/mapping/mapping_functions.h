@@ -39,5 +39,7 @@ void add_runtime_checks(Expression& expression, bool checks_time_units);
 
 // Fails for the timestamps that a number in another unit gives.
 void check_time_unit(TimestampMs timestamp);
+// For a number that is taken as milliseconds. Also fails if its digits spell a date and time.
+void check_milliseconds(std::int64_t number);
 
 }  // namespace epochgraph

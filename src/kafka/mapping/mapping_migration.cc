@@ -37,7 +37,8 @@ void refuse_new_functions(const ExpressionSyntax& expression) {
 
 class MappingMigrator {
  public:
-  std::string migrate_entries(simdjson::dom::array entries) && {
+  std::string migrate_entries(simdjson::dom::array entries,
+                              std::vector<std::string>* presence_tests) && {
     for (const element entry : entries) {
       element condition;
       if (entry["when"].get(condition) != simdjson::SUCCESS) continue;
@@ -47,6 +48,9 @@ class MappingMigrator {
     writer_.begin_array();
     for (const element entry : entries) write_event_fields(entry);
     writer_.end_array();
+    if (presence_tests != nullptr) {
+      for (const element entry : entries) presence_tests->push_back(format_presence_test(entry));
+    }
     return std::move(json_);
   }
 
@@ -63,6 +67,17 @@ class MappingMigrator {
       entry = expressions_.emplace(text, std::move(parsed->syntax)).first;
     }
     return &entry->second;
+  }
+
+  std::string format_presence_test(element entry) {
+    element condition;
+    if (entry["when"].get(condition) != simdjson::SUCCESS) return "";
+    const ExpressionSyntax* syntax = parse_expression(condition);
+    if (syntax == nullptr) return "";
+    const std::optional<ExpressionSyntax> test =
+        translate_legacy_expression(*syntax, ExpressionRole::kConditionPresence, condition_uses_)
+            .condition;
+    return test ? format_mapping_expression(*test) : "";
   }
 
   template <typename Function>
@@ -116,13 +131,14 @@ class MappingMigrator {
 
 }  // namespace
 
-Result<std::string> migrate_mapping(std::string_view legacy_json) {
+Result<std::string> migrate_mapping(std::string_view legacy_json,
+                                    std::vector<std::string>* presence_tests) {
   return catch_error([&] {
     simdjson::dom::parser parser;
     simdjson::dom::array entries;
     const element document = parse_json(parser, legacy_json, ErrorCode::kInvalidRequest);
     if (document.get(entries) != simdjson::SUCCESS) return std::string(legacy_json);
-    return MappingMigrator().migrate_entries(entries);
+    return MappingMigrator().migrate_entries(entries, presence_tests);
   });
 }
 

@@ -5,6 +5,7 @@
 
 #include <string>
 #include <string_view>
+#include <vector>
 
 #include "base/result.h"
 
@@ -14,6 +15,9 @@ namespace epochgraph {
 // for some computed nulls that depend on both an absent field and another null.
 // Copies whatever it cannot parse, so that MessageMapper reports it. Fails with kInvalidRequest for
 // a feature that the legacy language lacks.
-Result<std::string> migrate_mapping(std::string_view legacy_json);
+// `presence_tests` gets an expression for each entry, which is false if an absent field makes its
+// condition null, or "" if none can.
+Result<std::string> migrate_mapping(std::string_view legacy_json,
+                                    std::vector<std::string>* presence_tests = nullptr);
 
 }  // namespace epochgraph

@@ -69,6 +69,17 @@ TEST_F(MappingMigrationTest, KeepsChecksThatAlwaysApplied) {
               HasSubstr("value.card is absent"));
 }
 
+TEST_F(MappingMigrationTest, MessageThatLacksATestedFieldMustMatchAnEntry) {
+  const SourceMessage renamed{{}, R"({"kind": "a", "note": null})"};
+  EXPECT_THAT(test_condition("value.type = 'a'", renamed), HasSubstr("no entry matches"));
+  for (const char* condition :
+       {"value.type IS NOT NULL AND value.type = 'a'", "value.note = 'a'", "value.kind = 'b'"})
+    EXPECT_EQ(test_condition(condition, renamed), "skipped") << condition;
+  EXPECT_EQ(test_condition("value.type = 'a'", {}), "skipped");
+  EXPECT_EQ(map_message(R"({"op":"noop","when":"value.type = 'a'"},{"op":"noop"})", renamed),
+            R"({"op":"noop"})");
+}
+
 TEST_F(MappingMigrationTest, ChecksTheTimeUnitOnlyOfATtlProperty) {
   auto catalog = std::make_shared<Catalog>();
   catalog->schema = *parse_schema_json(R"({"nodes": {"A": {"id": "int"}}, "edges": {"E": {

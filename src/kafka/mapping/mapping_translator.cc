@@ -148,7 +148,8 @@ class Translator {
   TranslatedExpression translate_root(ExpressionRole role) {
     const bool is_strict = role != ExpressionRole::kCondition && requires_all_fields(root_);
     TranslatedExpression result{translate_value(root_, is_strict)};
-    if (role != ExpressionRole::kProperty) return result;
+    if (role == ExpressionRole::kCondition || role == ExpressionRole::kId) return result;
+    ignores_element_fields_ = role == ExpressionRole::kConditionPresence;
     remaining_bytes_ = kMaxPresenceTestGrowth * (INT64_MAX - remaining_bytes_);
     Result<Syntax> test = catch_error([&] { return test_value_or_presence(root_); });
     if (!test) {
@@ -273,6 +274,9 @@ class Translator {
       if (root->operands.size() > 1)
         test = make_and(std::move(test), test_presence(root->operands[1]));
     }
+    if (ignores_element_fields_ && root->kind == SyntaxKind::kVariable &&
+        !is_message_variable(*root))
+      return test;
     if (!is_message_variable(*root)) test = make_and(std::move(test), test_presence(*root));
     Syntax has_path = translate_value(path);
     has_path.name = kHasFunction;
@@ -462,6 +466,7 @@ class Translator {
   const ExemptExpressions exempt_;
   const bool depends_on_all_members_;
   const bool has_iteration_;
+  bool ignores_element_fields_ = false;
   std::vector<LocalVariable> locals_;  // The innermost is last.
   std::int64_t remaining_bytes_ = INT64_MAX;
 };

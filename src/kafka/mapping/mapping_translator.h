@@ -7,7 +7,8 @@
 
 namespace epochgraph {
 
-enum class ExpressionRole : std::uint8_t { kCondition, kId, kProperty };
+// kConditionPresence is as kProperty, but the field of a list's element never counts as absent.
+enum class ExpressionRole : std::uint8_t { kCondition, kId, kProperty, kConditionPresence };
 
 struct TranslatedExpression {
   ExpressionSyntax value;

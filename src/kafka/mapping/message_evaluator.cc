@@ -1,7 +1,8 @@
 #include "kafka/mapping/message_evaluator.h"
 
 #include "cypher/functions/function_tables.h"
-#include "kafka/formats/logical_types.h"
+#include "cypher/value/decimal.h"
+#include "kafka/formats/debezium_placeholder.h"
 #include "query/planner/expression_planner.h"
 
 namespace epochgraph {
@@ -33,6 +34,14 @@ std::vector<std::string> find_discriminator_path(const Expression& expression) {
     return {};
   }
   return find_value_path(expression.operands[0]);
+}
+
+// Returns NAME, if `expression` is `subject.NAME` or `subject['NAME']`.
+std::optional<std::string_view> find_field_name(const Expression& expression) {
+  if (expression.kind == ExpressionKind::kProperty) return expression.name;
+  if (is_call_of(expression, kSubscriptFunction) && expression.operands[1].literal.is_string())
+    return expression.operands[1].literal.get_string();
+  return std::nullopt;
 }
 
 // Returns nullptr if the path is empty, or only the evaluator can judge it.
@@ -69,6 +78,7 @@ MappingExpression MessageEvaluator::compile_text(std::string_view text, TypeSet 
                 expected_types.format_names(), types.format_names());
   }
   select_fields(bound.expression);
+  collect_field_names(bound.expression, false);
   MappingExpression compiled{compile_bound_expression(bound, checks_time_units),
                              find_value_path(bound.expression),
                              is_call_of(bound.expression, kOptionalFunction)};
@@ -98,14 +108,12 @@ PlanExpression MessageEvaluator::compile_bound_expression(BoundMappingExpression
 }
 
 MessageProjection* MessageEvaluator::select_path(const Expression& expression) {
-  if (expression.kind == ExpressionKind::kProperty) {
+  if (const std::optional<std::string_view> name = find_field_name(expression)) {
     MessageProjection* subject = select_path(expression.operands[0]);
-    return subject == nullptr ? nullptr : &subject->add_field(expression.name);
-  }
-  if (is_call_of(expression, kSubscriptFunction) && expression.operands[1].literal.is_string()) {
-    MessageProjection* subject = select_path(expression.operands[0]);
-    return subject == nullptr ? nullptr
-                              : &subject->add_field(expression.operands[1].literal.get_string());
+    if (subject == nullptr) return nullptr;
+    // Without its key, the placeholder of a map would look like a map that lacks the field.
+    if (is_member_access(expression.operands[0])) subject->add_field(kPlaceholderText);
+    return &subject->add_field(*name);
   }
   if (expression.kind != ExpressionKind::kVariable) return nullptr;
   if (expression.variable.value == kHeadersVariable) {
@@ -128,6 +136,15 @@ void MessageEvaluator::select_fields(const Expression& expression) {
   }
   if (MessageProjection* path = select_path(expression)) return path->select_whole_value();
   for (const Expression& operand : expression.operands) select_fields(operand);
+}
+
+void MessageEvaluator::collect_field_names(const Expression& expression, bool is_optional) {
+  if (const std::optional<std::string_view> name = find_field_name(expression)) {
+    field_names_.all_names.emplace(*name);
+    if (is_optional) field_names_.optional_names.emplace(*name);
+  }
+  is_optional |= is_call_of(expression, kHasFunction) || is_call_of(expression, kOptionalFunction);
+  for (const Expression& operand : expression.operands) collect_field_names(operand, is_optional);
 }
 
 // The expressions share one frame, so none can keep a constant in a slot.
@@ -155,6 +172,7 @@ void MessageEvaluator::load_message(const SourceMessage& message) {
                 byte_count, kValueLimits.max_bytes);
   }
   for (Discriminator& discriminator : discriminators_) discriminator.value.reset();
+  discard_decimals();
   frame_[kKeyVariable] =
       message.key && key_projection_
           ? decoder_.decode_key(*message.key, options_.key_format, *key_projection_)

@@ -29,6 +29,8 @@ class MessageEvaluator : private SubqueryResolver {
   // The bytes of `message` stay valid until its last evaluation.
   void load_message(const SourceMessage& message);
   Value evaluate_expression(const MappingExpression& expression);
+  // Of the compiled expressions.
+  const MappedFieldNames& get_field_names() const { return field_names_; }
 
  private:
   // A field that selects among the entries, and is read once for each message.
@@ -44,9 +46,11 @@ class MessageEvaluator : private SubqueryResolver {
   // fields.
   MessageProjection* select_path(const Expression& expression);
   void select_fields(const Expression& expression);
+  void collect_field_names(const Expression& expression, bool is_optional);
   void inline_constants(PlanExpression& expression, const QueryPlan& plan);
 
   MappingOptions options_;
+  MappedFieldNames field_names_;
   std::vector<Discriminator> discriminators_;
   QuerySettings settings_;
   QueryPlan empty_plan_;

@@ -2,6 +2,8 @@
 
 #include <cmath>
 
+#include "cypher/functions/conversion.h"
+#include "cypher/value/decimal.h"
 #include "cypher/value/value_json.h"
 #include "kafka/mapping/mapping_migration.h"
 #include "kafka/mapping/message_evaluator.h"
@@ -31,6 +33,8 @@ struct MappedField {
 struct MappingEntry {
   std::string path;
   std::optional<MappedExpression> condition;
+  // Of a migrated condition: false if an absent field makes that null.
+  std::optional<MappedExpression> presence_test;
   std::vector<MappedField> fields;
   std::string trailing_json;
   Record record;  // Of the event, without the values of `fields`.
@@ -51,8 +55,9 @@ auto prefix_errors(std::string_view prefix, const Function& function) {
   try {
     return function();
   } catch (const ErrorException& exception) {
-    const bool is_unchanged = exception.get_error().code == kUnchangedValueCode;
-    throw_error(is_unchanged ? kUnchangedValueCode : kInvalid, "{}: {}", prefix, exception.what());
+    const ErrorCode code = exception.get_error().code;
+    throw_error(code == kUnchangedValueCode || code == kUnskippableCode ? code : kInvalid, "{}: {}",
+                prefix, exception.what());
   }
 }
 
@@ -273,8 +278,10 @@ Result<std::unique_ptr<MessageMapper>> MessageMapper::compile_mapping(
   return catch_error([&] {
     simdjson::dom::parser parser;
     simdjson::dom::array entries;
-    const std::string json =
-        options.is_legacy ? get_or_throw(migrate_mapping(mapping_json)) : std::string(mapping_json);
+    std::vector<std::string> presence_tests;
+    const std::string json = options.is_legacy
+                                 ? get_or_throw(migrate_mapping(mapping_json, &presence_tests))
+                                 : std::string(mapping_json);
     if (parse_json(parser, json, kInvalid).get(entries) != simdjson::SUCCESS ||
         entries.size() == 0 || entries.size() > kMaxEntryCount) {
       throw_error(kInvalid, "\"mapping\" must be an array of 1 to {} entries", kMaxEntryCount);
@@ -284,6 +291,13 @@ Result<std::unique_ptr<MessageMapper>> MessageMapper::compile_mapping(
       mapper->entries_.push_back(
           EntryCompiler(*mapper->evaluator_, catalog->schema, options.is_legacy)
               .compile_entry(entry, mapper->entries_.size()));
+    }
+    for (std::size_t index = 0; index < presence_tests.size(); ++index) {
+      MappingEntry& entry = mapper->entries_[index];
+      if (presence_tests[index].empty() || !entry.condition) continue;
+      entry.presence_test = {
+          entry.condition->description,
+          mapper->evaluator_->compile_text(presence_tests[index], ValueType::kBool, false)};
     }
     return mapper;
   });
@@ -295,13 +309,27 @@ bool MessageMapper::test_condition(const std::optional<MappedExpression>& condit
   });
 }
 
+void MessageMapper::check_condition_fields() {
+  for (const MappingEntry& entry : entries_) {
+    if (test_condition(entry.presence_test)) continue;
+    throw_error(kInvalid, "{}: it reads a field that the message lacks, and no entry matches",
+                entry.presence_test->description);
+  }
+}
+
+const MappedFieldNames& MessageMapper::get_field_names() const {
+  return evaluator_->get_field_names();
+}
+
 std::optional<Value> MessageMapper::evaluate_field(const MappedField& field) {
   try {
     if (!test_condition(field.condition)) return std::nullopt;
     return prefix_errors(field.value.description, [&] {
       Value value = evaluator_->evaluate_expression(field.value.compiled);
       if (value.is_null() && field.property_key.empty()) throw_error(kInvalid, "the id is null");
-      if (field.checks_time_unit && value.is_int()) check_time_unit(value.get_int());
+      if (field.type == ScalarType::kInt && is_decimal(value) && get_decimal(value).scale <= 0)
+        value = convert_to_integer(value);
+      if (field.checks_time_unit && value.is_int()) check_milliseconds(value.get_int());
       return value;
     });
   } catch (const ErrorException& exception) {
@@ -353,6 +381,7 @@ Result<EventBatch> MessageMapper::map_message(const SourceMessage& message, cons
       }
       if (event_writer != nullptr) event_writer->write_raw(event_json_);
     }
+    if (matched_entries_.empty() && message.value) check_condition_fields();
     return batch;
   });
 }

@@ -13,6 +13,7 @@
 #include "base/json_writer.h"
 #include "cypher/value/value.h"
 #include "kafka/formats/message_format.h"
+#include "kafka/formats/renamed_fields.h"
 #include "kafka/formats/source_message.h"
 #include "model/catalog.h"
 #include "model/event_parser.h"
@@ -42,10 +43,13 @@ class MessageMapper {
                                  JsonWriter* event_writer = nullptr);
   // The indexes of the entries that gave the events of the latest message, if it was valid.
   std::span<const std::size_t> get_matched_entries() const { return matched_entries_; }
+  const MappedFieldNames& get_field_names() const;
 
  private:
   // True if `condition` is absent.
   bool test_condition(const std::optional<MappedExpression>& condition);
+  // For a message that matches no entry. Fails if a migrated condition needs a field that it lacks.
+  void check_condition_fields();
   // Returns nothing for a property that the message leaves unchanged.
   std::optional<Value> evaluate_field(const MappedField& field);
   // Evaluates the fields into `values_`, and sets them in `record`, which is a copy of the entry's.

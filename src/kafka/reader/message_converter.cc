@@ -48,7 +48,10 @@ Result<EventBatch> MessageConverter::parse_message(const SourceMessage& message)
 
 Result<EventBatch> MessageConverter::convert_message(const SourceMessage& message) {
   Result<EventBatch> events = parse_message(message);
-  if (!events) return Error{kInvalid, events.get_error().message};
+  if (!events) {
+    const Error& error = events.get_error();
+    return Error{error.code == kUnskippableCode ? kUnskippableCode : kInvalid, error.message};
+  }
   if (definition_.rules.allows_compaction()) {
     for (ByteReader reader(events->records); !reader.is_at_end();)
       RETURN_IF_ERROR(check_compacted_record(read_record(reader)));
@@ -100,6 +103,11 @@ Status MessageConverter::check_compacted_record(const Record& record) const {
 std::span<const std::size_t> MessageConverter::get_matched_entries(const EventBatch& events) const {
   if (!mapper_ || events.event_count == 0) return {};
   return mapper_->get_matched_entries();
+}
+
+const MappedFieldNames& MessageConverter::get_field_names() const {
+  static const MappedFieldNames kNoNames;
+  return mapper_ ? mapper_->get_field_names() : kNoNames;
 }
 
 bool MessageConverter::has_undeclared_node_delete(const EventBatch& events) const {

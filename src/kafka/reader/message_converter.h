@@ -20,10 +20,11 @@ class MessageConverter {
 
   // Call it first. Fails with kHaltCode if the mapping does not compile under the schema.
   Status set_catalog(const CatalogPtr& catalog);
-  // Fails if the message is invalid.
+  // Fails if the message is invalid, or with kUnskippableCode.
   Result<EventBatch> convert_message(const SourceMessage& message);
   // The indexes of the mapping entries that gave `events`, the latest result of convert_message.
   std::span<const std::size_t> get_matched_entries(const EventBatch& events) const;
+  const MappedFieldNames& get_field_names() const;
   // Whether `events` may be applied only if the topic has one partition.
   bool has_undeclared_node_delete(const EventBatch& events) const;
 

@@ -30,16 +30,17 @@ absl::InlinedVector<std::uint32_t, 2> SchemaLoader::list_schema_ids(const TopicE
   return ids;
 }
 
-Result<std::size_t> SchemaLoader::load_schemas(std::span<const TopicEntry> entries) {
+Result<std::size_t> SchemaLoader::load_schemas(std::span<const TopicEntry> entries,
+                                               const MappedFieldNames& mapped_names) {
   if (entries.empty() || definition_.registry_url.empty()) return entries.size();
   const auto is_loaded = [&](std::uint32_t id) { return registry_.find_schema(id) != nullptr; };
   const auto is_ready = [&](const TopicEntry& entry) {
     return std::ranges::all_of(list_schema_ids(entry), is_loaded);
   };
   if (!is_ready(entries.front())) {
-    if (registry_.is_full()) registry_.clear_schemas();
+    registry_.evict_schemas();
     for (const std::uint32_t id : list_schema_ids(entries.front())) {
-      const Status status = registry_.load_schema(id);
+      const Status status = registry_.load_schema(id, mapped_names);
       if (status) continue;
       if (status.get_error().code == ErrorCode::kNotFound) ++missing_count_;
       return status.get_error();

@@ -18,7 +18,8 @@ class SchemaLoader {
 
   // Returns how many of the first `entries` can be converted now, which is at least one if there is
   // one. Fetches schemas only for the first entry; see SchemaRegistry::load_schema for its errors.
-  Result<std::size_t> load_schemas(std::span<const TopicEntry> entries);
+  Result<std::size_t> load_schemas(std::span<const TopicEntry> entries,
+                                   const MappedFieldNames& mapped_names);
   // True if the registry has denied having a schema too often for a delay among its own replicas.
   bool is_schema_lost() const;
   const SchemaRegistry& get_registry() const { return registry_; }

@@ -156,7 +156,8 @@ class TopicReader {
 
   Status add_chunk(std::span<const TopicEntry> entries, TopicSession& session) {
     do {
-      const Result<std::size_t> ready_count = schemas_.load_schemas(entries);
+      const Result<std::size_t> ready_count =
+          schemas_.load_schemas(entries, converter_.get_field_names());
       if (!ready_count) return handle_missing_schema(entries.front(), ready_count.get_error());
       RETURN_IF_ERROR(add_entries(entries.first(*ready_count), session));
       entries = entries.subspan(*ready_count);
@@ -166,8 +167,9 @@ class TopicReader {
 
   // The message is not invalid, so "on_invalid": "skip" does not pass it.
   Status handle_missing_schema(const TopicEntry& entry, const Error& error) {
-    if (error.code != ErrorCode::kNotFound || !(halted_message_ || schemas_.is_schema_lost()))
-      return error;
+    const bool is_lost =
+        error.code == ErrorCode::kNotFound && (halted_message_ || schemas_.is_schema_lost());
+    if (!is_lost && error.code != kUnskippableCode) return error;
     const MessagePosition position{entry.partition, entry.anchor.offset};
     advance_to_message(position);
     return make_invalid_message_halt(position, error.message);
@@ -216,7 +218,8 @@ class TopicReader {
       RETURN_IF_ERROR(set_catalog(channel_.fetch_confirmed_catalog()));
       events = converter_.convert_message(entry.get_source_message());
     }
-    if (!events && !source_.definition.rules.skips_invalid) {
+    if (!events &&
+        (!source_.definition.rules.skips_invalid || events.get_error().code == kUnskippableCode)) {
       advance_to_message(position);
       return entry.value || has_mapping
                  ? make_invalid_message_halt(position, events.get_error().message)

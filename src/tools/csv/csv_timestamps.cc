@@ -3,6 +3,7 @@
 #include <absl/strings/match.h>
 #include <charconv>
 
+#include "base/compact_time.h"
 #include "base/text.h"
 #include "tools/csv/csv_values.h"
 
@@ -93,14 +94,7 @@ bool is_certainly_milliseconds(std::int64_t number) {
   constexpr TimestampMs kYear9999 = 253'370'764'800'000;
   if (number < kMinTimestampMs || number > kMaxTimestampMs) return false;
   if (number >= 100 * kMin12Digits) return number >= kYear9999;
-  if (number >= kMin12Digits && number < 4 * kMin12Digits) {
-    const auto is_compact_time = [](std::string digits) {
-      return parse_timestamp(digits.insert(8, "T") + "Z").is_ok();
-    };
-    const std::string digits = std::to_string(number);
-    const bool has_century = digits.starts_with("19") || digits.starts_with("20");
-    return !is_compact_time("20" + digits) && !(has_century && is_compact_time(digits));
-  }
+  if (is_compact_time(number)) return false;
   return number == 0 || std::abs(number) > kMaxAmbiguousNumber;
 }
 

@@ -23,6 +23,8 @@ class RegistryHandler(http.server.BaseHTTPRequestHandler):
         status, body = 200, {"schema": '"long"'}
         if self.headers["Authorization"] != f"Basic {credentials}":
             status, body = 401, {"error_code": 401}
+        elif self.path in self.server.responses:
+            body = self.server.responses[self.path]
         elif not self.server.is_available and self.path.endswith("/2"):
             return
         elif int(self.path.removeprefix("/schemas/ids/")) not in self.server.schema_ids:
@@ -39,6 +41,7 @@ class RegistryHandler(http.server.BaseHTTPRequestHandler):
 def registry() -> Iterator[http.server.HTTPServer]:
     with http.server.ThreadingHTTPServer(("127.0.0.1", 0), RegistryHandler) as server:
         server.is_available, server.schema_ids = True, {1, 2}
+        server.responses = {}
         threading.Thread(target=server.serve_forever).start()
         yield server
         server.shutdown()
@@ -91,3 +94,37 @@ def test_registry_faults_lose_no_message(start_cluster, kafka, registry):  # noq
     assert source.get_quarantine()["count"] == 41
     logs = [path.read_text(errors="replace") for path in cluster.directory.rglob("*.log")]
     assert logs and not any(PASSWORD in log for log in logs)
+
+
+def test_fault_of_a_schema_is_never_skipped(start_cluster, kafka, registry) -> None:  # noqa: F811
+    for version, name in enumerate(["person", "customer"], 1):
+        record = {"type": "record", "name": "R", "fields": [{"name": name, "type": "long"}]}
+        schema = {"schema": json.dumps(record)}
+        registry.responses |= {
+            f"/schemas/ids/{version}": schema,
+            f"/schemas/ids/{version}/versions": [{"subject": "s", "version": version}],
+            f"/subjects/s/versions/{version}?deleted=true": schema,
+        }
+    registry.responses["/schemas/ids/3"] = {"schema": '"x.Undefined"'}
+    client = start_cluster(partitions=1, replicas=1).create_client()
+    client.put_schema(SCHEMA)
+    kafka.create_topic("people", 1)
+    messages = [encode_message(1, 1), encode_message(2, 2), encode_message(3, 3)]
+    kafka.produce_messages("people", 0, [*messages, encode_message(1, 4)])
+    source = Source(client, "people", kafka.brokers)
+    url = f"http://127.0.0.1:{registry.server_port}"
+
+    def put_mapping(expression: str) -> None:
+        source.put_definition(
+            schema_registry={"url": url, "username": "scorer", "password": PASSWORD},
+            value_format="avro",
+            on_invalid="skip",
+            mapping=[{"when": f"{expression} IS NOT NULL", **upsert_node(("Person", expression))}],
+        )
+
+    put_mapping("optional(value.person)")
+    assert source.wait_for_state("halted", 'lost the field "person"')["halt"]["offset"] == 1
+    put_mapping("coalesce(optional(value.person), optional(value.customer))")
+    assert source.wait_for_state("halted", '"x.Undefined" is not defined')["halt"]["offset"] == 2
+    source.skip_message(0, 2)
+    wait_until(lambda: fetch_person_ids(client) == [1, 2, 4], "all readable messages")

@@ -10,6 +10,7 @@ import pytest
 
 from harness.client import Client, wait_until
 from harness.cluster import REPOSITORY, reserve_port_range
+from harness.events import upsert_node
 from harness.kafka_source import Source, fetch_person_ids, make_people
 from harness.model import SCHEMA
 from peers.connect.postgresql import run_postgresql
@@ -34,8 +35,8 @@ def base_port() -> Iterator[int]:
 
 
 @pytest.fixture(scope="module")
-def registry_url(kafka) -> str:
-    return RegistryServer(kafka).url
+def registry(kafka) -> RegistryServer:
+    return RegistryServer(kafka)
 
 
 @pytest.fixture
@@ -44,7 +45,7 @@ def client(start_cluster) -> Client:
 
 
 @pytest.mark.parametrize("value_format, key_format", [("avro", "avro"), ("protobuf", "text")])
-def test_serialized_payments(kafka, registry_url, client, value_format, key_format):
+def test_serialized_payments(kafka, registry, client, value_format, key_format):
     paid = {"endpoints": [["Card", "Merchant"]], "props": PAYMENT_PROPERTIES}
     client.put_schema(
         {"nodes": {"Card": {"id": "string"}, "Merchant": {"id": "int"}}, "edges": {"PAID": paid}}
@@ -54,7 +55,7 @@ def test_serialized_payments(kafka, registry_url, client, value_format, key_form
         BUILD_DIRECTORY / "serializers/bin/python",
         Path(__file__).parent / "produce_messages.py",
     ]
-    subprocess.run([*command, kafka.brokers, registry_url, value_format, value_format], check=True)
+    subprocess.run([*command, kafka.brokers, registry.url, value_format, value_format], check=True)
     entry = {
         "when": "headers['x-type'] = 'payment'",
         "op": "upsert_edge",
@@ -71,7 +72,7 @@ def test_serialized_payments(kafka, registry_url, client, value_format, key_form
     source.put_definition(
         key_format=key_format,
         value_format=value_format,
-        schema_registry={"url": registry_url},
+        schema_registry={"url": registry.url},
         mapping=[entry],
     )
     source.wait_for_offsets([2])
@@ -80,6 +81,22 @@ def test_serialized_payments(kafka, registry_url, client, value_format, key_form
         ["c-9", 1, "2026-03-01T10:15:00.250Z", -129.5, ""],
         ["c-9", 2, "2026-03-01T10:15:00.250Z", -129.5, "new"],
     ]
+
+
+def test_renamed_optional_field_halts(kafka, registry, client) -> None:
+    client.put_schema(SCHEMA)
+    kafka.create_topic("renamed")
+    for name in ("person", "customer"):
+        record = {"type": "record", "name": "R", "fields": [{"name": name, "type": "long"}]}
+        schema_id = registry.register_avro_schema("renamed-value", record)
+        records = [{"value": f"\0\0\0\0{schema_id:c}\2"}]
+        kafka.run_command("produce_records", topic="renamed", records=records, config={})
+    source = Source(client, "renamed", kafka.brokers)
+    entry = {"when": "has(value.person)", **upsert_node(("Person", "value.person"))}
+    source.put_definition(
+        value_format="avro", schema_registry={"url": registry.url}, mapping=[entry]
+    )
+    assert source.wait_for_state("halted", 'lost the field "person"')["halt"]["offset"] == 1
 
 
 def test_start_time(kafka, client):

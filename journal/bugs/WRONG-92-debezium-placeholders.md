@@ -1,0 +1,15 @@
+# WRONG-92: Debezium's placeholders of arrays and maps overwrote stored values
+
+**Found by.** A model tester of the Kafka source.
+
+**Symptom.** After an update of another column, `size(after.merchant_ids)` was 28 for 600, and an `hstore` held the placeholder.
+
+**Cause.** Only the forms for text and bytes were known, and only the end of a path was tested.
+
+**Fix.** Every form of `UnchangedToastedPlaceholder` in Debezium 3.7 is known, also in hexadecimal and as dates, and each step of a path is tested. The projection of a nested map keeps the placeholder's key.
+
+**Open.** For the other array types and `varbit`, Debezium sends a null, with the same bytes as for a real null. No consumer can tell them apart; they need `REPLICA IDENTITY FULL`.
+
+**Cost.** One more name to compare for each nested object that a mapping reads.
+
+**Test.** `EveryFormOfThePlaceholderEndsARead`.

@@ -1,0 +1,16 @@
+# WRONG-93: a nested Protobuf message was decoded as its sibling
+
+**Found by.** Model testers of the Kafka source and of the faults of public reports.
+
+**Symptom.** A `Refund` after a `map<>` field was stored with the fields of an `Authorization`.
+
+**Cause.** The index counted the entry type that libprotobuf's parser generates for a map.
+
+**Fix.** For a text, the index counts the declared messages, including those with `option map_entry`. For a descriptor it counts all, as Confluent's Python serializer does.
+
+**Options.** Maven Central does not serve Confluent's Java serializer, so it was not run. Four versions of its `ProtobufSchema.toMessageIndexes` were read: each counts the messages of the parsed text.
+The newest skips declared entries when it normalizes a schema.
+
+**Cost.** None.
+
+**Test.** `ProtobufIndexesCountTheDeclaredMessages`, `ProtobufEqualsItsLibrary`.

@@ -1,0 +1,33 @@
+# Decoders that accept a closed list of features
+
+**Problem.** Seven bugs of 0.3.0 had one cause: the decoders passed a whole schema to a library, ignored what they did not know, and rounded decimals before their use was known.
+
+**Rule.** A decoder takes only the parts of a schema that decoding needs. A value that it cannot read exactly is an error that names the cause. If the schema is at fault, the source halts, also with `"skip"`.
+
+## Avro
+
+| Option | Outcome |
+| --- | --- |
+| Give libavro a reduced schema with generated names | Rejected. Generating names needs a resolver of names and namespaces, which is the parser. Map keys would still end at a zero byte. |
+| Read the schema and the binary encoding in the project | Chosen. The reader is shorter than the allocator and the callbacks that bounded libavro, and copies no string. |
+
+This reverses the choice in [avro-and-protobuf.md](avro-and-protobuf.md). libavro now encodes the generated messages of the tests, as an independent implementation.
+An unknown logical type still gives its underlying type: the specification demands it, and writers such as Hive rely on it.
+
+## Protobuf
+
+libprotobuf still parses the text and the messages. Its descriptors are built from messages, fields and enums only, and always as proto2, which has none of proto3's restrictions on defaults and names.
+Whether an unset field is null comes from the original syntax. Every enum is then closed, so a read also looks for its field among the unknown ones.
+
+## Decimals
+
+| Option | Outcome |
+| --- | --- |
+| Return whole decimals as integers | Rejected. `value.amount / 3` would be an integer division for some amounts. It is used only from 2^53 on, where a float has no fraction either. |
+| Decide by the expression around the read | Rejected. `coalesce`, `CASE` and list comprehensions hide the use. |
+| A new type of value | Rejected. Every function and the wire format would need it. |
+| A float with a tag, which indexes the message's exact values | Chosen. Copies keep the tag, and every function that does not know it gives the float of 0.3.0. |
+
+## Tests
+
+Two generators write a schema and a message from a string of choices, through libavro and libprotobuf. A unit test compares 2,000 of each with the decoders. The fuzz target does the same, and then edits the schema and the bytes.

@@ -1,0 +1,49 @@
+// The decimals of a Kafka message. Each is the nearest float, tagged with its exact value, which
+// arithmetic, comparisons and the conversions to text and to an integer use. No query has any.
+// Threads: the exact values are in a table of the thread, like a Value's reference counts.
+#pragma once
+
+#include <compare>
+#include <optional>
+#include <string>
+
+#include "cypher/value/value.h"
+
+namespace epochgraph {
+
+// The number unscaled * 10^-scale.
+struct Decimal {
+  __int128 unscaled = 0;
+  std::int32_t scale = 0;
+};
+
+// Returns an integer for a whole number that only an integer holds exactly, so that it also
+// compares exactly. Returns nullopt outside the range of a float.
+std::optional<Value> make_decimal(Decimal decimal);
+// A decimal whose digits are lost.
+Value make_rounded_decimal(double number);
+// Invalidates this thread's decimals.
+void discard_decimals();
+
+inline bool is_decimal(const Value& value) {
+  return value.is_float() && value.get_float_tag() != 0;
+}
+// Its `unscaled` has no trailing zero. Requires is_decimal(value). Throws ErrorException for a
+// rounded decimal.
+Decimal get_decimal(const Value& value);
+
+// Plain notation, without trailing fractional zeros.
+std::string format_decimal(const Decimal& decimal);
+
+// Requires two decimals. Compares the floats if one of them is rounded.
+std::partial_ordering compare_decimals(const Value& left, const Value& right);
+
+// In the order of BinaryOperator.
+enum class DecimalOperator : std::uint8_t { kAdd, kSubtract, kMultiply, kDivide, kModulo };
+
+// Returns nullopt unless each operand is an exact decimal, an integer or a whole float, and the
+// result is exact in 128 bits.
+std::optional<Value> compute_decimals(DecimalOperator decimal_operator, const Value& left,
+                                      const Value& right);
+
+}  // namespace epochgraph

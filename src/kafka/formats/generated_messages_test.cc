@@ -1,0 +1,31 @@
+#include <gtest/gtest.h>
+
+#include <random>
+
+#include "kafka/formats/generated_avro_fixture.h"
+#include "kafka/formats/generated_protobuf_fixture.h"
+
+namespace epochgraph {
+namespace {
+
+template <typename Generator>
+void compare_with_library() {
+  std::mt19937 random(1);
+  std::size_t payload_bytes = 0;
+  for (int attempt = 0; attempt < 2000; ++attempt) {
+    std::string choices(2048, '\0');
+    for (char& choice : choices) choice = static_cast<char>(random());
+    const GeneratedMessage message = Generator(choices).generate_message();
+    const Result<std::string> json = decode_generated_message(message);
+    ASSERT_EQ(json ? *json : json.get_error().message, format_json(message.expected_value))
+        << message.schema_text;
+    payload_bytes += message.payload.size();
+  }
+  EXPECT_GT(payload_bytes, 20'000);
+}
+
+TEST(GeneratedMessageTest, AvroEqualsItsLibrary) { compare_with_library<AvroGenerator>(); }
+TEST(GeneratedMessageTest, ProtobufEqualsItsLibrary) { compare_with_library<ProtobufGenerator>(); }
+
+}  // namespace
+}  // namespace epochgraph
