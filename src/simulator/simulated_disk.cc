@@ -1,6 +1,7 @@
 #include "simulator/simulated_disk.h"
 
 #include <algorithm>
+#include <set>
 
 namespace epochgraph {
 namespace {
@@ -20,9 +21,12 @@ struct SimulatedDisk::Inode {
   std::size_t synced_size = 0;
   // The synced contents of each block that has changed since, by offset, padded with zeros.
   std::map<std::size_t, std::string> synced_blocks;
+  // As in Linux, a failed sync marks its blocks clean. No later sync writes them until they change.
+  std::set<std::size_t> abandoned_offsets;
 
   void mark_dirty(std::size_t begin, std::size_t end) {
     for (std::size_t offset = begin - begin % kBlockBytes; offset < end; offset += kBlockBytes) {
+      abandoned_offsets.erase(offset);
       const auto [block, is_new] = synced_blocks.try_emplace(offset);
       if (!is_new) continue;
       if (offset < contents.size()) block->second = contents.substr(offset, kBlockBytes);
@@ -37,7 +41,12 @@ struct SimulatedDisk::Inode {
 
   void mark_synced() {
     synced_size = contents.size();
-    synced_blocks.clear();
+    std::erase_if(synced_blocks,
+                  [&](const auto& block) { return !abandoned_offsets.contains(block.first); });
+  }
+
+  void abandon_dirty_blocks() {
+    for (const auto& [offset, block] : synced_blocks) abandoned_offsets.insert(offset);
   }
 
   void lose_unsynced_writes(Random& random) {
@@ -50,6 +59,7 @@ struct SimulatedDisk::Inode {
       const std::size_t size = std::min(kBlockBytes, contents.size() - offset);
       contents.replace(offset, size, block, 0, size);
     }
+    abandoned_offsets.clear();
     mark_synced();
   }
 };
@@ -73,9 +83,9 @@ class SimulatedDisk::OpenFile final : public File {
   }
 
   Status sync_data() override {
-    RETURN_IF_ERROR(disk_.begin_modification(path_));
-    inode_->mark_synced();
-    return {};
+    const Status status = disk_.begin_modification(path_);
+    status ? inode_->mark_synced() : inode_->abandon_dirty_blocks();
+    return status;
   }
 
   Status truncate_to(std::uint64_t size) override {

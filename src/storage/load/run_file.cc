@@ -107,7 +107,21 @@ Status RunFile::recover_segments() {
     end_offset_ = segments_.empty() ? 0 : segments_.back()->get_end_offset();
   }
   RETURN_IF_ERROR(file_->truncate_to(end_offset_));
+  RETURN_IF_ERROR(rewrite_last_segment());
   return file_->sync_data();
+}
+
+// After a failed sync the kernel keeps that segment in clean pages, which no sync would write.
+Status RunFile::rewrite_last_segment() {
+  constexpr std::uint64_t kChunkBytes = std::uint64_t{1} << 20;
+  std::uint64_t offset = segments_.size() < 2 ? 0 : segments_.end()[-2]->get_end_offset();
+  for (; offset < end_offset_; offset += kChunkBytes) {
+    const Result<std::string> bytes =
+        file_->read_at(offset, std::min(kChunkBytes, end_offset_ - offset));
+    RETURN_IF_ERROR(bytes);
+    RETURN_IF_ERROR(file_->write_at(offset, *bytes));
+  }
+  return {};
 }
 
 Status RunFile::verify_segment(const SegmentPtr& segment) const {

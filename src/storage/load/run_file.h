@@ -54,6 +54,7 @@ class RunFile {
   // Returns null unless a complete segment with an intact header starts at `end_offset_`.
   Result<SegmentPtr> read_next_segment(std::uint64_t file_size) const;
   Status recover_segments();
+  Status rewrite_last_segment();
   Status verify_segment(const SegmentPtr& segment) const;
   Result<LoadedBucket> read_pieces(std::span<const SegmentPtr> segments, std::size_t bucket) const;
   Result<OwnedRunPart> read_part(const Segment& segment, std::size_t part_index) const;

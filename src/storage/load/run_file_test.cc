@@ -89,6 +89,20 @@ TEST_F(RunFileTest, KeepsAnUnsyncedSegmentWholeOrNotAtAll) {
   EXPECT_GT(lost_count, 0);
 }
 
+TEST_F(RunFileTest, SegmentIsDurableIfItIsFoundAfterAFailedSync) {
+  ASSERT_TRUE(open_file()->append_segment(make_parts({1})));
+  {
+    const auto file = open_file();
+    disk_.fail_after(1);
+    ASSERT_FALSE(file->append_segment(make_parts({2, 3, 4, 5})));
+  }
+  disk_.clear_failure();
+  expect_runs(*open_file(), {1, 2, 3, 4, 5});
+  Random random(1);
+  disk_.lose_unsynced_writes(random);
+  expect_runs(*open_file(), {1, 2, 3, 4, 5});
+}
+
 TEST_F(RunFileTest, AppendsAgainAfterAFullDisk) {
   const auto file = open_file();
   disk_.set_capacity(1000);
