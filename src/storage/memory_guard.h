@@ -24,6 +24,14 @@ class MemoryGuard {
   void record_usage(const MemoryUsage& usage) { budget_.record_usage(usage); }
   // With the priority kClosingEpoch.
   bool try_charge_bytes(std::uint64_t byte_count);
+  Result<MemoryReservation> reserve_bytes(std::uint64_t byte_count) {
+    return budget_.reserve_bytes(MemoryPriority::kClosingEpoch, MemoryConsumer::kReplicaLoads,
+                                 byte_count);
+  }
+  // What reserve_bytes may get, by the last measurement.
+  std::uint64_t get_reservable_bytes() const {
+    return budget_.get_spare_bytes(MemoryPriority::kClosingEpoch);
+  }
   // For partition.apply_step(budget) or apply_replicated_step(budget).
   bool try_charge_apply_step(const Partition& partition, WorkBudget budget);
   // For CheckpointLoader::Options::may_extend_indexes.

@@ -19,6 +19,11 @@ class BucketSource {
   explicit BucketSource(const BuildInput& input)
       : input_(input), header_bucket_(get_or_throw(input.read_bucket(kHeaderBucket))) {
     std::uint64_t row_count = 0;
+    std::uint64_t packed_bytes = 0;
+    for (const RunPiece& piece : header_bucket_.pieces) packed_bytes += piece.bytes.size();
+    // A column is packed into at least 2 bytes.
+    const BuildMemory::Reservation reservation =
+        input.memory.reserve_bytes(packed_bytes / 2 * sizeof(RunColumn));
     for (const RunPiece& piece : header_bucket_.pieces) {
       headers_.push_back(decode_run_header(piece.bytes, input.catalog->schema));
       row_count += headers_.back().row_count;
@@ -62,23 +67,25 @@ class BucketSource {
 void load_replicated_values(const BuildInput& input, ReplicatedStore& store) {
   std::mutex store_mutex;
   BucketSource(input).visit_buckets([&](std::size_t, std::span<const BucketSegment> segments) {
-    SortedBucket bucket;
+    SortedBucket bucket(*input.catalog, input.memory);
     RowCombiner combiner(input.catalog->schema, input.timestamp, bucket);
-    const std::span<const RowGroup> groups = bucket.sort_rows(segments, *input.catalog);
-    const std::scoped_lock lock(store_mutex);
-    for (const RowGroup& group : groups) {
+    std::unique_lock lock(store_mutex, std::defer_lock);
+    // The reservation of a pass also covers the growth of the store, which is smaller.
+    bucket.visit_groups(segments, [&](const RowGroup& group) {
+      if (!lock) lock.lock();
       // load_value ignores a property that is not copied.
       for (const PropertyUpdate& stored : combiner.combine_node_rows(group.node.label, group.rows))
         store.load_value(group.node, stored);
-    }
+    });
   });
 }
 
-void load_nodes(const BucketSource& source, const CheckpointLoader::Options& options,
-                Store& store) {
+void load_nodes(const BucketSource& source, const BuildInput& input, Store& store) {
+  const CheckpointLoader::Options options{.may_extend_indexes = input.may_extend_indexes};
   std::mutex store_mutex;
   std::deque<BucketBuilder> builders;
-  while (builders.size() < source.get_thread_count()) builders.emplace_back(store, store_mutex);
+  while (builders.size() < source.get_thread_count())
+    builders.emplace_back(store, store_mutex, input.memory);
   source.visit_buckets([&](std::size_t thread_index, std::span<const BucketSegment> segments) {
     builders[thread_index].build_bucket(segments, options);
   });
@@ -103,7 +110,7 @@ class BulkBuilder {
     GRAPH_CHECK(store.replicated.get_store() == replicated,
                 "the replicated store does not retain epoch {}", input.epoch);
     const BucketSource source(input);
-    load_nodes(source, {.may_extend_indexes = input.may_extend_indexes}, store);
+    load_nodes(source, input, store);
     finish_loaded_store(store, input.may_extend_indexes);
     const std::uint64_t state_hash =
         compute_graph_hash(partition->get_latest_snapshot(), source.get_thread_count());

@@ -14,6 +14,7 @@
 #include <vector>
 
 #include "base/result.h"
+#include "graph/bulk/build_memory.h"
 #include "graph/partition.h"
 
 namespace epochgraph {
@@ -64,6 +65,8 @@ struct BuildInput {
   std::uint64_t min_rows_per_thread = 1 << 20;
   // See CheckpointLoader::Options. Maintenance builds the indexes that this leaves out.
   std::function<bool(std::uint64_t)> may_extend_indexes;
+  // For all allocations except those of `read_bucket`.
+  BuildMemory memory;
 };
 
 struct BuiltPartition {

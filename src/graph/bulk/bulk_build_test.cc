@@ -131,6 +131,61 @@ TEST(BulkBuildTest, BuildsHubsWithMoreStringsThanDictionaryCodes) {
   }
 }
 
+// Records the largest reservation, and refuses those above `max_bytes`.
+BuildMemory make_limited_memory(std::uint64_t max_bytes, std::uint64_t& largest_bytes) {
+  return {[&largest_bytes, max_bytes](std::uint64_t bytes) -> Result<BuildMemory::Reservation> {
+            largest_bytes = std::max(largest_bytes, bytes);
+            if (bytes > max_bytes) return make_error(ErrorCode::kLimitExceeded, "{} bytes", bytes);
+            return BuildMemory::Reservation();
+          },
+          [max_bytes] { return max_bytes / 4; }};
+}
+
+TEST(BulkBuildTest, BuildsAHubInPassesThatFitTheMemory) {
+  constexpr std::uint64_t kMaxBytes = 3 << 20;
+  for (const bool has_wide_ids : {false, true}) {
+    PartitionPair pair(make_catalog(kSchema, 1),
+                       {make_hub_records(20'000, 40'000, has_wide_ids, 5000),
+                        make_hub_records(0, 30'000, has_wide_ids, 4999)},
+                       1, 1);
+    const std::uint64_t used_bytes = pair.built.partition->get_statistics().graph_used_bytes;
+    BuildInput input = make_input(pair.catalog, 1, 1, pair.parts);
+    std::uint64_t largest_bytes = 0;
+    input.memory = make_limited_memory(1 << 30, largest_bytes);
+    ASSERT_TRUE(build_partition(kPartition, input, pair.replicated));
+    EXPECT_GT(largest_bytes, 2 * kMaxBytes);
+
+    input.memory = make_limited_memory(kMaxBytes / 10, largest_bytes);
+    EXPECT_EQ(build_partition(kPartition, input, pair.replicated).get_error().code,
+              ErrorCode::kLimitExceeded);
+
+    input.memory = make_limited_memory(kMaxBytes, largest_bytes);
+    pair.built = get_or_throw(build_partition(kPartition, input, pair.replicated));
+    EXPECT_EQ(pair.built.state_hash, hash_graph(pair.expected, kLoadEpoch));
+    EXPECT_LE(pair.built.partition->get_statistics().graph_used_bytes, used_bytes * 11 / 10);
+    pair.apply_epoch(2, make_hub_records(59'000, 2000, has_wide_ids, 7));
+  }
+}
+
+// With merge rules, string ids, expiry and replicated indexes.
+TEST(BulkBuildTest, PassesGiveTheSameGraphForRandomUpserts) {
+  for (std::uint64_t seed = 0; seed < 4; ++seed) {
+    SCOPED_TRACE(seed);
+    RandomWorkload workload(seed, 1);
+    workload.enable_schema_changes();
+    for (Epoch epoch(1); epoch.value < 40 * seed; ++epoch) workload.begin_epoch(epoch);
+    Catalog catalog = workload.get_catalog();
+    catalog.split_nodes = {};
+    std::vector<std::string> runs(400);
+    for (std::string& records : runs) records = make_random_records(workload, false);
+    const PartitionPair pair(catalog, runs, workload.get_timestamp(), 1);
+    BuildInput input = make_input(pair.catalog, workload.get_timestamp(), 2, pair.parts);
+    input.memory.get_max_pass_bytes = [] { return 0; };
+    EXPECT_EQ(get_or_throw(build_partition(kPartition, input, pair.replicated)).state_hash,
+              pair.built.state_hash);
+  }
+}
+
 TEST(BulkBuildTest, LeavesIndexesToMaintenanceWhenMemoryIsShort) {
   std::string records;
   for (std::int64_t id = 0; id < 5000; ++id) {

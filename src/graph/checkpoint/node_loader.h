@@ -23,6 +23,8 @@ class NodeLoader {
   void begin_node(const CheckpointNode& node, std::string_view properties);
   void begin_list(const AdjacencyKey& key);
   void append_block(EdgeBlock* block) { list_loader_.append_block(block); }
+  // Builds the index of the last list, which the next item would do otherwise.
+  void end_list() { list_loader_.end_list(); }
   // Completes the last node.
   void end_node();
   // Adds a complete node that is in no table.

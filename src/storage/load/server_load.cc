@@ -19,10 +19,14 @@ constexpr Duration kResourceRetryDelay = 5s;
 constexpr std::uint64_t kRunBytesPerThread = std::uint64_t{32} << 20;
 // Keeps the order of the builds in a simulation independent of the host.
 constexpr std::size_t kMinBuildThreadLimit = 8;
-// The pieces of a bucket, its sorted rows, and its part of the graph.
+// Typical of the pieces of a bucket, its sorted rows, and its part of the graph.
 constexpr std::uint64_t kBuildBytesPerRunByte = 8;
+// RunFile::read_bucket copies each segment into its buffer.
+constexpr std::uint64_t kReadBytesPerRunByte = 2;
 // The buckets that are built at the same time take at most this fraction of the spare memory.
 constexpr std::uint64_t kBuildMemoryDivisor = 4;
+// The same for one pass, whose reservation counts twice once its memory is measured.
+constexpr std::uint64_t kPassMemoryDivisor = 6;
 constexpr std::size_t kMaxCheckpointCount = 8;
 
 // The other servers that receive the parts of `partition`, which may be kReplicatedSliceId.
@@ -39,11 +43,12 @@ std::vector<ServerId> list_peers(const Topology& topology, PartitionId partition
 
 // Before the commit, a load that does not fit can still be aborted, so it must leave room for the
 // indexes. Afterwards the build has the limits of a restart.
-Status charge_build_memory(MemoryGuard& guard, std::uint64_t run_bytes, bool is_committed) {
-  if (guard.try_charge_bytes(kBuildBytesPerRunByte * run_bytes) &&
-      (is_committed || guard.has_room_for_indexes())) {
-    return {};
-  }
+Result<BuildMemory::Reservation> reserve_build_memory(MemoryGuard& guard, bool is_committed,
+                                                      std::uint64_t byte_count) {
+  const bool has_room = is_committed || guard.has_room_for_indexes();
+  if (Result<MemoryReservation> reservation = guard.reserve_bytes(byte_count);
+      has_room && reservation)
+    return BuildMemory::Reservation(std::make_shared<MemoryReservation>(*std::move(reservation)));
   return make_error(ErrorCode::kLimitExceeded,
                     "the graph does not fit in the memory of this storage node");
 }
@@ -162,19 +167,23 @@ BuildInput ServerLoad::make_build_input(PartitionId partition) const {
   const auto catalog = std::make_shared<Catalog>(make_loaded_catalog(*catalog_));
   catalog->version = load.seal_epoch;
   MemoryGuard& guard = context_.memory_guard;
-  return {
-      .catalog = catalog,
-      .epoch = load.seal_epoch,
-      .timestamp = load.seal_timestamp_ms,
-      .thread_count = build_thread_counts_.at(partition),
-      .read_bucket = [file = stored.file, is_cancelled = is_cancelled_, &guard,
-                      is_committed =
-                          load.is_committed()](std::size_t bucket) -> Result<LoadedBucket> {
-        if (*is_cancelled) return make_error(ErrorCode::kCancelled, "the load has ended");
-        RETURN_IF_ERROR(charge_build_memory(guard, file->count_bucket_bytes(bucket), is_committed));
-        return file->read_bucket(bucket);
-      },
-      .may_extend_indexes = std::bind_front(&MemoryGuard::try_charge_index_bytes, &guard)};
+  const auto reserve_bytes =
+      std::bind_front(reserve_build_memory, std::ref(guard), load.is_committed());
+  return {.catalog = catalog,
+          .epoch = load.seal_epoch,
+          .timestamp = load.seal_timestamp_ms,
+          .thread_count = build_thread_counts_.at(partition),
+          .read_bucket = [file = stored.file, is_cancelled = is_cancelled_,
+                          reserve_bytes](std::size_t bucket) -> Result<LoadedBucket> {
+            if (*is_cancelled) return make_error(ErrorCode::kCancelled, "the load has ended");
+            const Result<BuildMemory::Reservation> reservation =
+                reserve_bytes(kReadBytesPerRunByte * file->count_bucket_bytes(bucket));
+            RETURN_IF_ERROR(reservation);
+            return file->read_bucket(bucket);
+          },
+          .may_extend_indexes = std::bind_front(&MemoryGuard::try_charge_index_bytes, &guard),
+          .memory = {reserve_bytes,
+                     [&guard] { return guard.get_reservable_bytes() / kPassMemoryDivisor; }}};
 }
 
 void ServerLoad::handle_failure(PartitionId partition, const Error& error) {
