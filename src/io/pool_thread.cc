@@ -1,6 +1,7 @@
 #include "io/pool_thread.h"
 
 #include <sys/mman.h>
+#include <sys/resource.h>
 #include <unistd.h>
 
 #include <cerrno>
@@ -16,9 +17,13 @@ PoolThread::PoolThread(Task body) : body_(std::move(body)) {
   pthread_attr_getstacksize(&attributes, &stack_bytes);
   const auto guard_bytes = static_cast<std::size_t>(getpagesize());
   mapped_bytes_ = guard_bytes + stack_bytes;
-  // MAP_GROWSDOWN selects the accounting. The guard page keeps the mapping from growing.
+  rlimit data_limit{RLIM_INFINITY, RLIM_INFINITY};
+  getrlimit(RLIMIT_DATA, &data_limit);
+  // With MAP_GROWSDOWN the kernel counts the mapping as a stack; the guard page keeps it from
+  // growing. The flag is rarely used, so a process without the limit does not depend on it.
+  const int accounting_flag = data_limit.rlim_cur == RLIM_INFINITY ? 0 : MAP_GROWSDOWN;
   mapping_ = mmap(nullptr, mapped_bytes_, PROT_READ | PROT_WRITE,
-                  MAP_PRIVATE | MAP_ANONYMOUS | MAP_STACK | MAP_GROWSDOWN, -1, 0);
+                  MAP_PRIVATE | MAP_ANONYMOUS | MAP_STACK | accounting_flag, -1, 0);
   int error = mapping_ == MAP_FAILED || mprotect(mapping_, guard_bytes, PROT_NONE) != 0 ? errno : 0;
   if (error == 0) {
     pthread_attr_setstack(&attributes, static_cast<char*>(mapping_) + guard_bytes, stack_bytes);

@@ -1,6 +1,7 @@
-// A thread whose stack the kernel counts as a stack. That of a std::thread counts as 8 MiB of data
-// against RLIMIT_DATA, even after the thread has ended, although few of its pages are ever touched.
-// A pool starts its threads on demand, so they would take that much of the room for the graph.
+// A thread whose start leaves the room under RLIMIT_DATA unchanged. The stack of a std::thread
+// counts as 8 MiB of data, even after the thread has ended, although few of its pages are ever
+// touched. A pool starts its threads on demand, so each would take that much of the room for the
+// graph.
 #pragma once
 
 #include <pthread.h>

@@ -2,6 +2,7 @@
 
 #include <gtest/gtest.h>
 #include <pthread.h>
+#include <sys/resource.h>
 
 #include <fstream>
 #include <future>
@@ -41,7 +42,7 @@ std::int64_t read_data_kibibytes() {
   return kibibytes;
 }
 
-TEST(WorkerPoolTest, StacksDoNotCountAsData) {
+TEST(WorkerPoolTest, StacksDoNotCountAgainstADataLimit) {
 #if defined(__SANITIZE_ADDRESS__) || defined(__SANITIZE_THREAD__)
   GTEST_SKIP() << "a sanitizer maps memory for each thread";
 #endif
@@ -49,11 +50,16 @@ TEST(WorkerPoolTest, StacksDoNotCountAsData) {
   std::latch started(kThreadCount + 1);
   const std::int64_t initial_kibibytes = read_data_kibibytes();
   ASSERT_GT(initial_kibibytes, 0);
+  rlimit original{};
+  ASSERT_EQ(getrlimit(RLIMIT_DATA, &original), 0);
+  const rlimit limit{std::min(original.rlim_cur, rlim_t{1} << 40), original.rlim_max};
+  ASSERT_EQ(setrlimit(RLIMIT_DATA, &limit), 0);
   WorkerPool pool("test", kThreadCount, WorkerPool::Scheduling::kInherited);
   for (int index = 0; index < kThreadCount; ++index)
     pool.submit_task([&] { started.arrive_and_wait(); });
   started.arrive_and_wait();
   EXPECT_LT(read_data_kibibytes() - initial_kibibytes, kThreadCount * 1024);
+  EXPECT_EQ(setrlimit(RLIMIT_DATA, &original), 0);
 }
 
 }  // namespace

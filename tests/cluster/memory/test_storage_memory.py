@@ -281,7 +281,7 @@ def test_wide_edges_leave_no_buffer_in_each_replica(start_limited_cluster) -> No
     def add_and_delete_edges(edge_type: str, *edge_id: int) -> None:
         edges = [(("A", index % 600), ("A", index // 5), *edge_id) for index in range(1500)]
         limited.append_events([upsert_edge(edge_type, *edge) for edge in edges], batch_size=100)
-        limited.append_events(make_node_deletes(0, 600))
+        limited.append_events(make_node_deletes(-1, 601))
         limited.wait_until(
             lambda: sum(limited.client.fetch_metric("replica_nodes")) == 0, "sweep of the nodes"
         )
