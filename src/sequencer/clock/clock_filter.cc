@@ -40,7 +40,9 @@ void ClockFilter::record_reading(const ClockReading& reading, TimestampMs epoch_
   }
   const std::int64_t effective_step_ms =
       step_ms < 0 ? step_ms : std::clamp<std::int64_t>(wall_time - epoch_time, 0, step_ms);
-  if (effective_step_ms > max_step_ms) {
+  max_plausible_offset_ms_ = std::max(max_plausible_offset_ms_, offset_ms_);
+  const bool is_plausible = offset_ms - max_plausible_offset_ms_ <= kMaxHealthySkewMs;
+  if (effective_step_ms > (is_plausible ? max_step_ms : kMaxHealthySkewMs)) {
     // The other members' time is no guess, so this one need not stay behind it.
     if (epoch_time - uptime_ms - offset_ms_ > kClockToleranceMs)
       offset_ms_ = epoch_time - uptime_ms;

@@ -1,6 +1,7 @@
 // One sequencer's time: its monotonic clock plus an offset, which follows the wall clock only after
 // a step has persisted (journal/design/clock-steps.md). Epoch time cannot decrease and expires
-// edges, so a wrong step forward could never be undone. A large one therefore needs the operator.
+// edges, so a wrong step forward could never be undone. It therefore needs the operator, unless it
+// may be the downtime of a reboot.
 #pragma once
 
 #include <cstdint>
@@ -20,7 +21,7 @@ inline constexpr std::int64_t kStepDelayMs = 30'000;
 // No smaller step forward counts as large, whatever the schema.
 inline constexpr std::int64_t kMinLargeStepMs = 60'000;
 
-// The largest step forward that is adopted without a confirmation.
+// The largest step forward that is adopted after a reboot without a confirmation.
 std::int64_t compute_max_step_ms(const Schema& schema);
 
 struct ClockReading {
@@ -30,8 +31,10 @@ struct ClockReading {
 
 class ClockFilter {
  public:
-  // The filter's time is the uptime plus `offset_ms`.
-  explicit ClockFilter(std::int64_t offset_ms = 0) : offset_ms_(offset_ms) {}
+  // The filter's time is the uptime plus `offset_ms`. The wall clock was `downtime_ms` ahead of
+  // that when the host had booted.
+  explicit ClockFilter(std::int64_t offset_ms = 0, std::int64_t downtime_ms = 0)
+      : offset_ms_(offset_ms), max_plausible_offset_ms_(offset_ms + downtime_ms) {}
 
   // `epoch_time` is that of a committed epoch. The part of a step up to it can do no harm.
   void record_reading(const ClockReading& reading, TimestampMs epoch_time,
@@ -48,6 +51,9 @@ class ClockFilter {
   };
 
   std::int64_t offset_ms_;
+  // A step up to it only adds the downtime, or takes back a step backward. Beyond it, the monotonic
+  // clock contradicts the wall clock.
+  std::int64_t max_plausible_offset_ms_;
   std::optional<PendingStep> pending_step_;
   std::int64_t recent_step_ms_ = 0;
   std::int64_t recent_step_uptime_ms_ = 0;

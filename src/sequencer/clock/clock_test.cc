@@ -53,6 +53,16 @@ class ClockTest : public testing::Test {
         cluster.simulator.get_server(id).disk, kClockPath, {"EGSEQCLK"},
         encode_to_string(format::StoredClockFile{"earlier", 0, get_true_time()})));
   }
+  // Afterwards a member adopts a step of up to `step`, which may be the downtime of its reboot.
+  void reboot_members_during_step(Duration step) {
+    for (const ServerId id : kMembers) {
+      cluster.simulator.get_server(id).conditions.wall_clock_offset = step;
+      write_clock_file_of_earlier_boot(id);
+      restart_sequencers(std::array{id});
+      set_offset(0s);
+    }
+    cluster.run_for(1s);
+  }
   bool is_time_unconfirmed() {
     return testing::Value(cluster.fetch_status().clock_problems,
                           testing::Contains(HasSubstr(std::string(kTimeConfirmationAdvice))));
@@ -102,8 +112,23 @@ TEST_F(ClockTest, RestartDuringBackwardStepChangesNothing) {
   expect_epoch_time(0s);
 }
 
-// A virtual machine that was paused with its clocks frozen sees such a step.
-TEST_F(ClockTest, PersistentSmallStepIsAdoptedAndSurvivesRestart) {
+// Epoch time removes edges, and a wrong time server causes the same step as a pause of all hosts.
+TEST_F(ClockTest, SmallStepOfRunningClocksNeedsConfirmation) {
+  for (const Duration step : {Duration(4s), Duration(55s), Duration(9min)}) {
+    set_offset(step);
+    cluster.run_for(std::min<Duration>(step, 30s) + 3s);
+    EXPECT_TRUE(is_time_unconfirmed());
+    restart_sequencers();
+    cluster.run_for(40s);
+    expect_epoch_time(0s);
+    set_offset(0s);
+    cluster.run_for(1s);
+    EXPECT_THAT(cluster.fetch_status().clock_problems, IsEmpty());
+  }
+}
+
+TEST_F(ClockTest, SmallStepAtARebootIsAdoptedAndSurvivesRestart) {
+  reboot_members_during_step(55s);
   set_offset(55s);
   cluster.run_for(29s);
   expect_epoch_time(0s);
@@ -131,6 +156,7 @@ TEST_F(ClockTest, PersistentLargeStepIsUnconfirmedUntilTheClocksReturn) {
 }
 
 TEST_F(ClockTest, StoppedMemberDoesNotVoteForItsStep) {
+  reboot_members_during_step(55s);
   const ServerId leader = cluster.wait_for_leader();
   const ServerId follower(leader.value % 3 + 1);
   cluster.simulator.get_server(follower).conditions.wall_clock_offset = 55s;
@@ -143,6 +169,7 @@ TEST_F(ClockTest, StoppedMemberDoesNotVoteForItsStep) {
 
 TEST_F(ClockTest, MemberWithACorrectedClockDoesNotVoteForItsFormerStep) {
   for (const bool is_restarted : {true, false}) {
+    reboot_members_during_step(55s);
     const ServerId leader = cluster.wait_for_leader();
     SimulatedServer& follower = cluster.simulator.get_server(ServerId(leader.value % 3 + 1));
     follower.conditions.wall_clock_offset = 55s;
@@ -216,6 +243,7 @@ TEST_F(ClockTest, ClockThatWasWrongBeforeTheRestartChangesNothing) {
 
 // A leader whose monotonic clock stood still for 55 s sees the same readings.
 TEST_F(ClockTest, StoppedMemberDoesNotDoubleTheVoteOfALateLeader) {
+  reboot_members_during_step(55s);
   const ServerId leader = cluster.wait_for_leader();
   const ServerId follower(leader.value % 3 + 1);
   cluster.cut_power(ServerId(follower.value % 3 + 1));
@@ -225,6 +253,39 @@ TEST_F(ClockTest, StoppedMemberDoesNotDoubleTheVoteOfALateLeader) {
   cluster.simulator.get_server(leader).conditions.wall_clock_offset = 55s;
   cluster.run_for(500ms);
   expect_epoch_time(55s);
+}
+
+TEST_F(ClockTest, SlowClockDoesNotHideAnOutageFromARebootedMember) {
+  cluster.simulator.get_server(kMembers[0]).conditions.wall_clock_offset = -1h;
+  cluster.run_for(33s);
+  cluster.cut_power(kMembers[1]);
+  cluster.cut_power(kMembers[2]);
+  write_clock_file_of_earlier_boot(kMembers[2]);
+  ASSERT_TRUE(cluster.start_sequencer(kMembers[2]));
+  cluster.run_for(65s);
+  ASSERT_TRUE(cluster.start_sequencer(kMembers[1]));
+  cluster.wait_for_leader();
+  cluster.run_for(2s);
+  expect_epoch_time(0s);
+}
+
+TEST_F(ClockTest, UpdatesFromBeforeAPauseDoNotHoldTheTimeBack) {
+  const ServerId paused_member = cluster.wait_for_leader();
+  const ServerId stopped_member(paused_member.value % 3 + 1);
+  const ServerId slow_member(stopped_member.value % 3 + 1);
+  cluster.simulator.get_server(slow_member).conditions.wall_clock_offset = -1h;
+  cluster.run_for(33s);
+  cluster.simulator.get_server(paused_member).get_loop().pause_tasks();
+  cluster.run_for(200ms);
+  cluster.cut_power(stopped_member);
+  cluster.run_for(40s);
+  cluster.simulator.get_server(paused_member).get_loop().resume_tasks();
+  cluster.run_for(2s);
+  if (cluster.wait_for_leader() == slow_member)
+    cluster.sequencers[slow_member]->withdraw_candidacy();
+  cluster.run_for(10s);
+  ASSERT_EQ(cluster.wait_for_leader(), paused_member);
+  expect_epoch_time(0s);
 }
 
 TEST_F(ClockTest, OperatorConfirmsStepWithTheTime) {

@@ -9,14 +9,17 @@
 namespace epochgraph {
 namespace {
 
-// The members adopt a small step after kStepDelayMs, so a gap that outlasts this is a large one.
-constexpr Duration kMaxStepDuration = (kStepDelayMs + 2 * kClockToleranceMs) * 1ms;
 // A burst of epochs may take epoch time this far ahead of the clocks.
 constexpr std::int64_t kMaxLeadMs = 20;
 // The most by which one gap raises the time offset: six hours without power, and the hosts' boot.
 constexpr std::int64_t kMaxOffsetIncreaseMs = (6h + 30min) / 1ms;
 // The read time may be this far ahead of the clocks, so that jitter rarely changes the time offset.
 constexpr std::int64_t kMaxReadLeadMs = 50;
+
+// A gap that outlasts this is one that the members do not adopt; see kStepDelayMs.
+Duration compute_max_step_duration(std::int64_t gap_ms) {
+  return (std::min(std::abs(gap_ms), kStepDelayMs) + 2 * kClockToleranceMs) * 1ms;
+}
 
 // `gap_ms` is the wall clocks minus the new timestamp. With `min_offset_ms`, the read time would
 // be 1 ms after that of the previous epoch.
@@ -83,8 +86,9 @@ TimestampMs EpochClock::advance_timestamp(const GroupTime& group, TimestampMs mi
   } else if (!gap_start_time_) {
     gap_start_time_ = now;
   }
-  const bool is_unconfirmed = gap_start_time_ && (previous.is_unconfirmed || !group.majority_time ||
-                                                  now - *gap_start_time_ > kMaxStepDuration);
+  const bool is_unconfirmed =
+      gap_start_time_ && (previous.is_unconfirmed || !group.majority_time ||
+                          now - *gap_start_time_ > compute_max_step_duration(lead_ms_));
   state_ = is_unconfirmed ? make_unconfirmed_state(previous, -lead_ms_, min_read_time - timestamp_)
                           : TimeState();
   return timestamp_;

@@ -49,9 +49,8 @@ void MemberClock::update_offset(TimestampMs epoch_time, bool is_time_unconfirmed
   const auto agrees_with_file = [&](TimestampMs time) {
     return std::abs(time - get_uptime_ms() - stored_.offset_ms) <= kClockToleranceMs;
   };
-  if (!reference_offset_ms_ && is_file_current &&
-      (agrees_with_file(get_wall_time()) ||
-       (!is_time_unconfirmed && agrees_with_file(epoch_time)))) {
+  if (is_file_current && ((!reference_offset_ms_ && agrees_with_file(get_wall_time())) ||
+                          (!is_time_unconfirmed && agrees_with_file(epoch_time)))) {
     reference_offset_ms_ = stored_.offset_ms;
   }
   // The file holds no step that only this member has adopted.
@@ -67,7 +66,7 @@ void MemberClock::join_group(TimestampMs epoch_time) {
   const TimestampMs wall_time = get_wall_time();
   const TimestampMs time =
       std::abs(wall_time - epoch_time) > kClockToleranceMs ? epoch_time : wall_time;
-  filter_ = ClockFilter(time - get_uptime_ms());
+  filter_ = ClockFilter(time - get_uptime_ms(), wall_time - time);
 }
 
 TimestampMs MemberClock::get_filtered_time() const {

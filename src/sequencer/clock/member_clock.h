@@ -27,8 +27,9 @@ class MemberClock {
   // kMinTimestampMs while the clock is unverified.
   TimestampMs get_filtered_time() const;
   TimestampMs get_wall_time() const;
-  // The first time of this process on which the file agreed with the wall clock or with a confirmed
-  // epoch, advanced by the uptime since. It follows no later step, and was not ahead of the group.
+  // The last time on which the file agreed with a confirmed epoch or, without one, the first on
+  // which it agreed with the wall clock, advanced by the uptime since. It was not ahead of the
+  // group.
   std::optional<TimestampMs> get_reference_time() const;
   std::int64_t get_recent_step_ms() const { return filter_.get_recent_step_ms(); }
 

@@ -17,8 +17,17 @@ constexpr Duration kFollowerReportInterval = 30ms;
 // With more storage servers, the members gather the reports, so that the leader gets few messages.
 constexpr std::int64_t kMaxDirectReporterCount = 64;
 constexpr Duration kPeerTimeout = 1s;
+// After a silence, the updates of this period may have waited in a buffer for all of the silence.
+constexpr Duration kBacklogDuration = 300ms;
 constexpr Duration kWarningInterval = 10s;
 constexpr std::size_t kMaxQueuedBytes = std::size_t{64} << 20;
+
+// An unverified clock stays so.
+void raise_clock(PeerClock& clock, TimestampMs min_filtered_time, TimestampMs min_wall_time) {
+  if (clock.filtered_time > kMinTimestampMs)
+    clock.filtered_time = std::max(clock.filtered_time, min_filtered_time);
+  clock.wall_time = std::max(clock.wall_time, min_wall_time);
+}
 
 }  // namespace
 
@@ -48,8 +57,20 @@ void PeerExchange::handle_update(ServerId sender, PeerUpdate update) {
   if (!peers_.contains(sender) && find_server(sender) == nullptr && !update.address.empty()) {
     context_.messenger.get_network().set_peer_address(sender, update.address);
   }
-  peers_[sender] = {
+  Peer peer{
       update.clock, now, {sender, state, update.committed_epoch}, history_.get_state().timestamp};
+  if (const auto found = peers_.find(sender); found != peers_.end()) {
+    const Peer& previous = found->second;
+    peer.backlog_end_time = now - previous.receive_time >= kPeerTimeout ? now + kBacklogDuration
+                                                                        : previous.backlog_end_time;
+    if (now < peer.backlog_end_time) {
+      const PeerClock estimate = *estimate_clock(sender);
+      raise_clock(peer.clock, estimate.filtered_time, estimate.wall_time);
+      peer.epoch_time =
+          std::max(peer.epoch_time, previous.epoch_time + (now - previous.receive_time) / 1ms);
+    }
+  }
+  peers_[sender] = std::move(peer);
   progress_.record_closed_epoch(update.closed_epoch);
   for (StorageReport& report : update.reports) progress_.record_report(std::move(report), now);
 }
@@ -133,9 +154,14 @@ std::optional<GroupTime> PeerExchange::compute_group_time(
   const auto is_down = [&](ServerId voter) {
     return voter != context_.server_id && get_peer_status(voter).state == ReplicaState::kDown;
   };
+  const std::optional<TimestampMs> reference_time = clock_.get_reference_time();
+  const bool is_minority_down = 2 * std::ranges::count_if(voters, is_down) < std::ssize(voters);
   for (const ServerId voter : voters) {
-    const std::optional<PeerClock> clock = estimate_clock(voter);
+    std::optional<PeerClock> clock = estimate_clock(voter);
     if (!clock) continue;
+    // The epoch time of its last update is old if the group had no leader then.
+    if (reference_time && is_minority_down && is_down(voter))
+      raise_clock(*clock, *reference_time, *reference_time);
     wall_times.push_back(clock->wall_time);
     if (!is_down(voter)) running_wall_times.push_back(clock->wall_time);
     if (clock->filtered_time > kMinTimestampMs) times.push_back(clock->filtered_time);
@@ -144,8 +170,7 @@ std::optional<GroupTime> PeerExchange::compute_group_time(
   if (wall_times.size() <= majority_index) return std::nullopt;
   // Like a silent voter, one that was never heard keeps time moving when another clock is behind.
   // It completes no majority of known or verified clocks.
-  if (const std::optional<TimestampMs> reference_time = clock_.get_reference_time();
-      reference_time && times.size() > majority_index) {
+  if (reference_time && times.size() > majority_index) {
     times.insert(times.end(), voters.size() - wall_times.size(), *reference_time);
     wall_times.resize(voters.size(), *reference_time);
   }
@@ -161,9 +186,10 @@ std::optional<GroupTime> PeerExchange::compute_group_time(
     group.max_wall_time = running_wall_times[majority_index - down_count];
   }
   // The vote of a member that is down advances with this member's monotonic clock, which may have
-  // stood still. It yields to a verified clock that a majority of the wall clocks confirms.
+  // stood still. Without the vote of an unverified member, one slow clock can decide. In both cases
+  // the result yields to a verified clock that a majority of the wall clocks confirms.
   if (group.majority_time && group.majority_wall_time - *group.majority_time > kMaxHealthySkewMs &&
-      down_count > 0) {
+      (down_count > 0 || times.size() < voters.size())) {
     const auto confirmed_time = std::ranges::find_if(times, [&](TimestampMs time) {
       return std::abs(time - group.majority_wall_time) <= kClockToleranceMs;
     });

@@ -75,6 +75,8 @@ class PeerExchange {
     MonotonicTime receive_time;
     SequencerStatus status;
     TimestampMs epoch_time = 0;  // Of the last committed epoch, at `receive_time`.
+    // Until then, an update cannot set the estimate of the clock back.
+    MonotonicTime backlog_end_time = MonotonicTime::min();
   };
 
   struct ReportQueue {
