@@ -160,6 +160,13 @@ bool ReplicatedStore::apply_slice(ReplicatedEpoch& next, WorkBudget& budget) {
     if (budget <= 0) return false;
     remove_suppression(*ended, budget);
   }
+  while (removed_suppression_count_ < max_freed_count && has_settled_relative_deadline()) {
+    if (budget <= 0) return false;
+    const auto [stored_deadline, key] = suppressions_.extract(suppressions_.begin()).value();
+    const SuppressionTime time{next.timestamp, catalog_->confirmed_gap_ms};
+    store_deadline(key, time.resolve_deadline(stored_deadline), budget);
+    ++removed_suppression_count_;
+  }
   while (freed_count_ < max_freed_count && has_garbage()) {
     if (budget <= 0) return false;
     free_garbage(budget);
@@ -277,6 +284,11 @@ std::optional<Suppression> ReplicatedStore::find_ended_suppression(
     if (first != suppressions_.end() && !time.precedes_deadline(first->deadline)) return *first;
   }
   return std::nullopt;
+}
+
+bool ReplicatedStore::has_settled_relative_deadline() const {
+  return catalog_->cluster_version >= kFifthClusterVersion && catalog_->pending_gap_ms == 0 &&
+         !suppressions_.empty() && suppressions_.begin()->deadline < kMinTimestampMs;
 }
 
 void ReplicatedStore::remove_suppression(const Suppression& suppression, WorkBudget& budget) {
