@@ -16,6 +16,7 @@
 #include "rpc/metadata/recovery_record.h"
 #include "rpc/metadata/source_streams.h"
 #include "sequencer/admission/replay_check.h"
+#include "sequencer/clock/time_state.h"
 #include "server/log_id_file.h"
 #include "storage/reads/partition_exporter.h"
 #include "tools/backup/backup_directory.h"
@@ -246,17 +247,27 @@ void export_partitions(RecoveryPlan& plan, const std::string& directory, BackupM
   manifest.epoch_time = format_timestamp(timestamp);
 }
 
-// The requests in epochs that no sequencer has are unknown, and so are their times.
-void assume_latest_request_time(BackupManifest& manifest) {
+// The requests in epochs that no sequencer has are unknown, and so are their times. Each was near
+// epoch time or near the wall clocks, which were ahead of it after a power cut.
+void assume_latest_request_time(const RecoveryPlan& plan, BackupManifest& manifest) {
   if (!manifest.extension.stream_epoch ||
       std::ranges::count(manifest.streams, kRequestStream, &BackupStream::stream) == 0) {
     return;
   }
   std::vector<MetadataUpdate>& metadata = manifest.extension.source_metadata;
-  std::erase_if(metadata, [](const auto& entry) { return entry.key == kBackupRequestTimeKey; });
+  RequestTimeSet times;
+  const auto known = std::ranges::find(metadata, kBackupRequestTimeKey, &MetadataUpdate::key);
+  if (known != metadata.end()) {
+    times = RequestTimeSet::parse_ranges(known->value.value_or(""));
+    metadata.erase(known);
+  }
   const TimestampMs epoch_time = get_or_throw(parse_timestamp(manifest.epoch_time));
-  metadata.push_back(
-      {std::string(kBackupRequestTimeKey), std::to_string(epoch_time + kRequestTimeToleranceMs)});
+  const ReplicatedState state = plan.get_sequencer_state().value_or(ReplicatedState());
+  const TimestampMs current_time = std::chrono::system_clock::now().time_since_epoch() / 1ms;
+  const TimestampMs wall_time =
+      std::max(epoch_time + read_time_state(PendingMetadata(state)).offset_ms, current_time);
+  times.add_range({kMinTimestampMs, wall_time + kRequestTimeToleranceMs}, epoch_time);
+  metadata.push_back({std::string(kBackupRequestTimeKey), times.format_ranges()});
 }
 
 void recover_backup(const RecoverOptions& options) {
@@ -284,7 +295,7 @@ void recover_backup(const RecoverOptions& options) {
   if (!loss_causes.empty())
     manifest.extension.source_metadata.push_back({std::string(kLossCausesKey), loss_causes});
   export_partitions(plan, options.output_directory, manifest);
-  assume_latest_request_time(manifest);
+  assume_latest_request_time(plan, manifest);
   write_backup_manifest(options.output_directory, manifest);
   directory.remove_lock_file();
 

@@ -68,7 +68,8 @@ struct StoredBatch {
 };
 
 // Follows a version prefix. From version 4 on, a StoredSurcharge follows it, and then a
-// StoredRequestGroup unless that is empty.
+// StoredRequestGroup and, from version 5 on, a StoredWallTimeRequests. The entry ends where the
+// rest of these two is empty.
 struct StoredEpochEntry {
   Epoch epoch;
   std::int64_t timestamp_ms = 0;
@@ -87,7 +88,8 @@ struct StoredSurcharge {
 // The replicated state is a version prefix, which equals that of `catalog`, then this header, the
 // number of streams, each stream's name and StoredStreamState, and a StoredMetadata. Names and keys
 // are sorted. Versions 1 and 2 have the same fields. From version 4 on, any number of
-// StoredRequestGroup end it.
+// StoredRequestGroup end it. From version 5 on, the StoredTimeRange list of the forgotten requests
+// precedes them, and each follows a bool that is true for a group of a StoredWallTimeRequests.
 struct StoredStateHeader {
   StoredCatalog catalog;
   Epoch epoch;

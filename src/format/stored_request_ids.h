@@ -21,4 +21,18 @@ struct StoredRequestGroup {
   std::vector<StoredRequestId> ids;
 };
 
+// From cluster version 5 on: the requests whose time follows the sequencers' wall clocks while
+// those differ from epoch time.
+struct StoredWallTimeRequests {
+  StoredRequestGroup group;
+  // The state forgets the earlier groups of this kind that end at or before this position.
+  std::uint64_t forgotten_position = 0;
+};
+
+// Includes both ends.
+struct StoredTimeRange {
+  std::int64_t first_ms = 0;
+  std::int64_t last_ms = 0;
+};
+
 }  // namespace epochgraph::format

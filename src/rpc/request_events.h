@@ -15,10 +15,11 @@
 namespace epochgraph {
 
 inline constexpr std::string_view kRequestStream = "epochgraph-requests";
-// A request_time further from epoch time is refused, so the log may forget the id after this time.
+// A request_time is refused if it is further from both epoch time and the sequencers' wall clocks.
 inline constexpr std::int64_t kRequestTimeToleranceMs = 30'000;
-// A backup has no request ids. It holds the greatest request_time among them under this metadata
-// key, in decimal, and the restored cluster refuses every request up to that time.
+// A backup has no request ids. It holds the times of its requests under this metadata key, and the
+// restored cluster refuses those. The value is their maximum in decimal or, from cluster version 5
+// on, a list of ranges: "FIRST:LAST,FIRST:LAST".
 inline constexpr std::string_view kBackupRequestTimeKey = "backup-request-time";
 
 // Describes the next `byte_count` bytes of a SubmitBatch's records.

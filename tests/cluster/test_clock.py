@@ -1,5 +1,6 @@
 """A step of the wall clock on the host of all sequencers. Only their processes see it."""
 
+import json
 import signal
 import time
 from collections.abc import Callable
@@ -8,7 +9,7 @@ from pathlib import Path
 import pytest
 
 from clients.test_bolt_protocol import BEGIN, DISCARD, RUN, BoltConnection
-from harness.client import wait_until
+from harness.client import Client, Reply, wait_until
 from harness.cluster import Cluster, run_command
 from harness.events import delete_node, upsert_edge, upsert_node
 from harness.model import format_timestamp, parse_timestamp
@@ -148,6 +149,49 @@ def test_queries_follow_clocks_that_are_hours_ahead_and_their_correction(
         return reply.status == 200 and reply.body["rows"][0][0] == 2
 
     wait_until(has_both_edges, "the return of the hidden edge")
+
+
+def post_checkout(client: Client, request_id: str, request_time: int) -> Reply:
+    request = {"queries": [{"query": "RETURN 1"}], "events": [upsert_node(("A", 9))]}
+    request |= {"request_id": request_id, "request_time": request_time, "timeout_ms": 20_000}
+    return client.send_request("POST", "/v1/queries", request)
+
+
+def test_checkouts_and_exports_follow_the_clocks_after_a_power_cut(
+    start_cluster: Callable[..., Cluster], tmp_path: Path
+) -> None:
+    cluster = start_cluster(partitions=1, replicas=1)
+    client = cluster.create_client()
+    client.put_schema(SCHEMA)
+    edges = [
+        upsert_edge("E", ("A", 1), ("A", age), at=get_time_ms(-age * HOUR_S)) for age in (2, 23)
+    ]
+    client.append_events(edges)
+    reboot_sequencers(cluster, tmp_path, 6 * HOUR_S)
+    cluster.wait_until_healthy()
+
+    # The latest time that is accepted stays so for the longest.
+    request_time = get_time_ms(6 * HOUR_S + 25)
+    for skipped_count in (0, 1):
+        body = post_checkout(client, "first", request_time).get_success_body()
+        assert body["skipped_count"] == skipped_count
+
+    run_command("export", "--url", cluster.get_url(), "--to", tmp_path / "export")
+    files = json.loads((tmp_path / "export/manifest.json").read_text())["files"]
+    assert [file["row_count"] for file in files if "type" in file] == [1]
+
+    # The restored cluster has the true time, which is six hours before that of the request.
+    run_command("backup", "--url", cluster.get_url(), "--to", tmp_path / "backup")
+    target = start_cluster(partitions=1, replicas=1, sequencers=1)
+    run_command("restore", "--url", target.get_url(), "--from", tmp_path / "backup")
+    client = target.create_client()
+    assert client.fetch_rows("MATCH ()-[r]->() RETURN count(r)") == [[2]]
+    post_checkout(client, "second", get_time_ms()).get_success_body()
+    (tmp_path / "target").mkdir()
+    reboot_sequencers(target, tmp_path / "target", 6 * HOUR_S)
+    target.wait_until_healthy()
+    error = post_checkout(client, "first", request_time).body["error"]
+    assert "restored backup" in error["message"]
 
 
 def test_suppression_from_an_unconfirmed_time_outlasts_the_confirmation(

@@ -59,6 +59,25 @@ class SourceAgeTest : public EpochChoiceTest {
   }
 };
 
+TEST_F(EpochChoiceTest, EpochFromBeforeAnOutageDoesNotShareTheAgeOfAnEmptyOne) {
+  commit_epochs(10, 10);
+  const auto commit_empty_epoch = [&](Duration delay) {
+    now += delay;
+    const Epoch epoch = timeline.get_newest_epoch() + 1;
+    ASSERT_TRUE(timeline.apply_update({.previous_epoch = epoch - 1,
+                                       .epochs = {{epoch, now.time_since_epoch() / 1ms}},
+                                       .closed_epoch = epoch,
+                                       .saved_epoch = Epoch(10)},
+                                      now));
+    freshness.add_confirmation({now, epoch});
+  };
+  commit_empty_epoch(100ms);
+  EXPECT_EQ(choose({}).age_ms, 0);
+  commit_empty_epoch(8s);
+  EXPECT_GE(choose({}).age_ms, 8000);
+  EXPECT_EQ(choose({.max_staleness = 1s}).outcome, EpochOutcome::kAwaitingFreshness);
+}
+
 TEST_F(EpochChoiceTest, IgnoresTheStallReportOfAPartitionThatHasCaughtUp) {
   commit_epochs(50, 10);
   ASSERT_TRUE(timeline.apply_update(

@@ -8,6 +8,9 @@ namespace {
 
 // Bounds the time for which list_positions blocks the main loop.
 constexpr std::size_t kMaxStreamsPerLock = 256;
+// Above the longest interval between two epochs. Time is part of an answer, through datetime() and
+// the expiry of edges, so an epoch from before an outage is not equivalent to one from after it.
+constexpr std::int64_t kMaxEquivalentTimeMs = 250;
 
 }  // namespace
 
@@ -69,7 +72,8 @@ const TimelineEntry* TimelineView::find_entry_from(Epoch epoch) const {
 Epoch TimelineView::find_last_equivalent_epoch() const {
   std::size_t index = closed_index_;
   while (index + 1 < entries_.size() && entries_[index + 1].is_empty &&
-         entries_[index + 1].epoch <= durable_epoch_) {
+         entries_[index + 1].epoch <= durable_epoch_ &&
+         entries_[index + 1].timestamp - get_closed_entry().timestamp <= kMaxEquivalentTimeMs) {
     ++index;
   }
   return entries_[index].epoch;

@@ -110,7 +110,8 @@ class TimelineView {
   // The oldest entry at or after `epoch`, or nullptr.
   const TimelineEntry* find_entry_from(Epoch epoch) const;
 
-  // The newest durable epoch with the same events as the closed one, whose age applies to both.
+  // The newest durable epoch with the events of the closed one and nearly its time. Its age applies
+  // to both.
   Epoch find_last_equivalent_epoch() const;
 
   bool is_closing_stalled(MonotonicTime now) const;

@@ -3,6 +3,7 @@
 #include "base/defect.h"
 #include "model/edge_copy.h"
 #include "model/keyed_delete.h"
+#include "model/ttl_change.h"
 
 namespace epochgraph::graph_internal {
 namespace {
@@ -23,11 +24,9 @@ void add_range_tombstones(Store& store, const Catalog& previous, TimestampMs tim
   for (EdgeTypeId id; id.value < previous.schema.edge_types.size(); ++id) {
     const EdgeTypeDefinition& before = previous.schema.get_edge_type(id);
     const EdgeTypeDefinition& after = store.catalog->schema.get_edge_type(id);
-    std::optional<CellFilter> live_filter = store.make_ttl_filter(id, previous, timestamp);
-    if (before.ttl && after.ttl && before.ttl->property == after.ttl->property &&
-        after.ttl->duration_ms <= before.ttl->duration_ms) {
-      continue;
-    }
+    std::optional<CellFilter> live_filter;
+    if (may_extend_lifetimes(before, after))
+      live_filter = store.make_ttl_filter(id, previous, timestamp);
     if (after.is_dropped && !before.is_dropped) live_filter = CellFilter{};
     if (live_filter)
       store.tombstones.ranges.add_tombstone(id, *live_filter, store.log.advance_clock());

@@ -47,6 +47,7 @@ Status CommandExecutor::execute_command(const ExtendSchema& command) {
   RETURN_IF_ERROR(catalog);
   RETURN_IF_ERROR(WritePreconditions(batches_, tail_.metadata)
                       .check_schema_change(tail_.get_open_catalog().schema, catalog->schema));
+  RETURN_IF_ERROR(tail_.check_ttl_changes(catalog->schema));
   if (count_indexes(catalog->schema) > count_indexes(tail_.get_open_catalog().schema)) {
     if (const Status growth = check_growth_(); !growth)
       return make_error(ErrorCode::kThrottled, "cannot add an index: {}",

@@ -18,6 +18,8 @@ constexpr Duration kThrottleReportTime = 1s;
 constexpr Duration kMinTenureBeforeHandover = 10s;
 // Without a commit for this long, a follower that is short of memory may be needed for one.
 constexpr Duration kMaxCommitStall = 3s;
+// A longer interval between two epochs is an outage, such as a pause of the leader.
+constexpr Duration kMaxSealInterval = 1s;
 constexpr std::size_t kMaxWaitingCommandCount = 4096;
 constexpr std::size_t kMaxUncommittedEpochCount = 4096;
 
@@ -142,7 +144,7 @@ void Leader::raise_stored_version() {
 
 std::optional<MonotonicTime> Leader::run_pending_work() {
   const MonotonicTime now = context.loop.get_time();
-  probes_.answer_probes(get_hint());
+  if (now < time_expiry_) probes_.answer_probes(get_hint());
   update_follower_windows(now);
   if (const auto successor = choose_successor_by_memory(
           raft.get_log().get_voters(), [&](ServerId member) { return is_member_caught_up(member); },
@@ -342,6 +344,7 @@ bool Leader::seal_epoch(MonotonicTime now) {
   const Epoch horizon = std::min(history.find_epoch_at_time(closed_time - settings.retention_ms),
                                  history.get_state().closed_epoch);
   tail_.last_epoch = tail_.get_open_epoch();
+  const TimestampMs previous_timestamp = tail_.clock.get_timestamp();
   const TimestampMs timestamp = advance_time(*group_time, now);
   if (tail_.open.catalog) {
     tail_.open.catalog->version = tail_.last_epoch;
@@ -359,7 +362,7 @@ bool Leader::seal_epoch(MonotonicTime now) {
   }
   if (is_ready()) admit_pages(entry);
   entry.surcharge = throttle_.take_epoch_surcharge();
-  entry.request_group = std::move(tail_.open.request_group);
+  if (is_ready()) requests_.move_ids_to(entry);
   std::string payload;
   payload.reserve(tail_.open.byte_count + 2 * kBatchHeaderBytes);
   ByteWriter writer(payload);
@@ -373,6 +376,11 @@ bool Leader::seal_epoch(MonotonicTime now) {
   GRAPH_CHECK(tail_.sealed.empty() || tail_.sealed.back().index < index,
               "entry {} does not follow the sealed entry {}", index, tail_.sealed.back().index);
   tail_.sealed.push_back({index, tail_.last_epoch, std::move(tail_.open.requests), now});
+  if (now >= time_expiry_ || timestamp - previous_timestamp > kMaxSealInterval / 1ms)
+    probes_.raise_min_index(std::max(index, ready_index_));
+  // A leader that is not ready may not know the cluster version, and then logs no time offset.
+  const bool may_lack_offset = !is_ready() && tail_.clock.get_state().is_unconfirmed;
+  time_expiry_ = may_lack_offset ? now : now + kMaxSealInterval;
   if (!tail_.open.batches.empty())
     counters.seal_latency.record_duration(now - tail_.open.first_admission_time);
   tail_.open = {};

@@ -135,6 +135,8 @@ class Leader : private LeaderDependencies {
   std::optional<MonotonicTime> limit_time_;
   const MonotonicTime start_time_ = context.loop.get_time();
   MonotonicTime commit_time_ = start_time_;  // Of the last commit.
+  // From then on, the last sealed epoch has an outdated time, so no probe confirms it.
+  MonotonicTime time_expiry_ = start_time_;
   MonotonicTime next_window_time_ = start_time_;
   std::optional<std::pair<IngestLimit, MonotonicTime>> last_throttle_;
 };

@@ -47,7 +47,9 @@ void Leader::admit_batches(MonotonicTime now) {
   while (requests_.has_held_batch() || batches_.has_admissible_batch()) {
     if (!may_admit_batch(now)) return;
     const BatchRoom room = compute_room();
-    std::optional<AdmittedBatch> batch = requests_.admit_batch(room, get_growth_bytes() == 0);
+    std::optional<AdmittedBatch> batch;
+    // An outdated time would refuse the request_time of every new request.
+    if (now < time_expiry_) batch = requests_.admit_batch(room, get_growth_bytes() == 0);
     const bool has_request_outcomes = batch.has_value();
     if (!batch) batch = batches_.admit_batch(room);
     if (!batch) break;

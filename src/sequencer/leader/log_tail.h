@@ -36,6 +36,7 @@ struct OpenEpoch {
   std::uint64_t position_byte_count = 0;
   EpochSuppressions suppressions;
   format::StoredRequestGroup request_group;
+  format::StoredRequestGroup wall_time_request_group;
 };
 
 struct SealedEpoch {
@@ -59,6 +60,8 @@ struct LogTail {
   bool is_loading() const;
   // Fails if the state of epoch time would make an edge of `records` expire at a wrong time.
   Status check_record_times(std::string_view records, const Schema& schema) const;
+  // Fails if a change to `schema` would bring back edges that queries hide by the time offset.
+  Status check_ttl_changes(const Schema& schema) const;
 
   // These three are of the log's last entry, committed or not.
   Epoch last_epoch;

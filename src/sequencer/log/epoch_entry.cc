@@ -17,7 +17,12 @@ void EpochEntry::encode(ByteWriter& writer, ClusterVersion cluster_version) cons
                            convert_fields<std::vector<format::StoredBatch>>(batches)});
   if (version >= kFourthClusterVersion)
     encode_value(writer, convert_fields<format::StoredSurcharge>(surcharge));
-  if (!request_group.ids.empty()) encode_value(writer, request_group);
+  const bool has_wall_time_requests =
+      !wall_time_requests.group.ids.empty() || wall_time_requests.forgotten_position != 0;
+  GRAPH_CHECK(!has_wall_time_requests || version >= kFifthClusterVersion,
+              "epoch {} has requests by wall time, but the format version {}", epoch, version);
+  if (!request_group.ids.empty() || has_wall_time_requests) encode_value(writer, request_group);
+  if (has_wall_time_requests) encode_value(writer, wall_time_requests);
 }
 
 void EpochEntry::decode(ByteReader& reader) {
@@ -36,6 +41,8 @@ void EpochEntry::decode(ByteReader& reader) {
            convert_fields<std::vector<LoggedBatch>>(stored.batches),
            convert_fields<Surcharge>(stored_surcharge)};
   if (version >= kFourthClusterVersion && !reader.is_at_end()) decode_value(reader, request_group);
+  if (version >= kFifthClusterVersion && !reader.is_at_end())
+    decode_value(reader, wall_time_requests);
 }
 
 }  // namespace epochgraph

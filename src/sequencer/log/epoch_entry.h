@@ -41,8 +41,9 @@ struct EpochEntry {
   std::optional<Catalog> catalog;
   std::vector<MetadataUpdate> metadata;
   std::vector<LoggedBatch> batches;
-  Surcharge surcharge;                       // Stored from kFourthClusterVersion on.
-  format::StoredRequestGroup request_group;  // Empty before kFourthClusterVersion.
+  Surcharge surcharge;                                // Stored from kFourthClusterVersion on.
+  format::StoredRequestGroup request_group;           // Empty before kFourthClusterVersion.
+  format::StoredWallTimeRequests wall_time_requests;  // Empty before kFifthClusterVersion.
 
   // As a format::StoredEpochEntry, in the newest version that `cluster_version` allows.
   void encode(ByteWriter& writer, ClusterVersion cluster_version = kNewestClusterVersion) const;

@@ -153,12 +153,18 @@ void EpochHistory::discard_expired_prefix() {
 void EpochHistory::add_trim_point() {
   // A log that cannot be trimmed would otherwise keep ids that no leader will look up again.
   for (TrimPoint& point : trim_points_) {
-    if (point.state->request_ids.get_id_count() == 0 ||
-        point.state->timestamp >= state_.timestamp - RequestIdLog::kMaxRetentionMs) {
+    if (point.state->timestamp >= state_.timestamp - RequestIdLog::kMaxRetentionMs) continue;
+    // Below version 5, a snapshot has no forgotten times. The entry that raises the version derives
+    // them from its own timestamp, which covers only the ids that had expired by then.
+    if (point.state->catalog->cluster_version < kFifthClusterVersion &&
+        state_.catalog->cluster_version >= kFifthClusterVersion) {
       continue;
     }
+    std::optional<RequestIdLog> request_ids =
+        point.state->request_ids.drop_groups_absent_from(state_.request_ids, state_.timestamp);
+    if (!request_ids) continue;
     ReplicatedState state = *point.state;
-    state.request_ids = {};
+    state.request_ids = *std::move(request_ids);
     point.state = std::make_shared<const ReplicatedState>(std::move(state));
   }
   if (trim_points_.size() == kMaxTrimPointCount) {

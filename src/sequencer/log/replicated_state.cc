@@ -18,6 +18,10 @@ bool has_fourth_version(const ReplicatedState& state) {
   return state.catalog && state.catalog->cluster_version >= kFourthClusterVersion;
 }
 
+bool has_fifth_version(const ReplicatedState& state) {
+  return state.catalog && state.catalog->cluster_version >= kFifthClusterVersion;
+}
+
 void apply_catalog(const Catalog& catalog, bool is_first_entry, ReplicatedState& state) {
   GRAPH_CHECK(catalog.version == state.position.epoch, "epoch {} has the catalog of epoch {}",
               state.position.epoch, catalog.version);
@@ -141,11 +145,34 @@ void decode_metadata(ByteReader& reader, ReplicatedState& state) {
   state.metadata_bytes = stored_metadata.byte_count;
 }
 
+void decode_forgotten_times(ByteReader& reader, ReplicatedState& state) {
+  if (!has_fifth_version(state)) return;
+  std::vector<format::StoredTimeRange> ranges;
+  decode_value(reader, ranges);
+  if (reader.is_ok()) state.request_ids.set_forgotten_times(RequestTimeSet(std::move(ranges)));
+}
+
 void decode_request_group(ByteReader& reader, ReplicatedState& state) {
+  bool follows_wall_time = false;
+  if (has_fifth_version(state)) decode_value(reader, follows_wall_time);
   format::StoredRequestGroup group;
   decode_value(reader, group);
   if (group.ids.empty() || !has_fourth_version(state)) reader.mark_failed();
-  if (reader.is_ok()) state.request_ids.append_group(std::move(group));
+  if (!reader.is_ok()) return;
+  state.request_ids.append_group(
+      std::move(group), follows_wall_time ? RequestClock::kWallTime : RequestClock::kEpochTime);
+}
+
+// `knows_forgotten_times` is false if the state before `entry` had a version that stores none.
+void apply_requests(const EpochEntry& entry, bool knows_forgotten_times, ReplicatedState& state) {
+  RequestIdLog& log = state.request_ids;
+  log.discard_expired_groups(entry.timestamp, entry.wall_time_requests.forgotten_position);
+  if (!knows_forgotten_times && state.get_stream(kRequestStream).get_position() > 0) {
+    log.set_forgotten_times(
+        RequestTimeSet({{kMinTimestampMs, entry.timestamp - kRequestTimeToleranceMs - 1}}));
+  }
+  log.append_group(entry.request_group, RequestClock::kEpochTime);
+  log.append_group(entry.wall_time_requests.group, RequestClock::kWallTime);
 }
 
 }  // namespace
@@ -163,6 +190,7 @@ void ReplicatedState::apply_entry(const EpochEntry& entry, std::string_view payl
               "the entry after epoch {} has the closed epoch {} and the horizon {}", position.epoch,
               entry.closed_epoch, entry.horizon);
   const bool is_first_entry = position.epoch == Epoch();
+  const bool knows_forgotten_times = has_fifth_version(*this);
   position = {entry.epoch, compute_chain_hash(position.chain_hash, payload)};
   timestamp = entry.timestamp;
   closed_epoch = std::max(closed_epoch, entry.closed_epoch);
@@ -177,8 +205,7 @@ void ReplicatedState::apply_entry(const EpochEntry& entry, std::string_view payl
                   [&](StreamState& stream) { apply_batch(batch, *this, stream); });
     window_limit = evict_hashes(window_limit, batch.stream, *this);
   }
-  request_ids.discard_expired_groups(timestamp);
-  request_ids.append_group(entry.request_group);
+  apply_requests(entry, knows_forgotten_times, *this);
 }
 
 std::uint64_t ReplicatedState::get_window_budget() const {
@@ -193,12 +220,19 @@ std::size_t ReplicatedState::compute_window_limit() const {
 
 std::optional<MetadataUpdate> ReplicatedState::make_backup_request_time() const {
   const std::string key(kBackupRequestTimeKey);
+  const raft::SharedBytes* restored_times = metadata.find_value(key);
+  if (has_fifth_version(*this)) {
+    RequestTimeSet times = request_ids.collect_request_times(timestamp);
+    if (restored_times != nullptr)
+      times.add_set(RequestTimeSet::parse_ranges(restored_times->get_view()), timestamp);
+    if (times.get_ranges().empty()) return std::nullopt;
+    return MetadataUpdate{key, times.format_ranges()};
+  }
   // After a restore, only later times are accepted.
   if (const std::optional<TimestampMs> time = request_ids.find_max_request_time())
     return MetadataUpdate{key, std::to_string(*time)};
-  const raft::SharedBytes* restored_time = metadata.find_value(key);
-  if (restored_time == nullptr) return std::nullopt;
-  return MetadataUpdate{key, std::string(restored_time->get_view())};
+  if (restored_times == nullptr) return std::nullopt;
+  return MetadataUpdate{key, std::string(restored_times->get_view())};
 }
 
 const StreamState& ReplicatedState::get_stream(std::string_view name) const {
@@ -231,12 +265,17 @@ Status ReplicatedState::encode_in_parts(
     stored_metadata.entries.emplace_back(key, value.get_view());
   });
   encode_value(writer, stored_metadata);
-  for (const RequestGroupPtr& group : request_ids.get_groups()) {
-    if (part.size() >= kPartBytes) {
-      RETURN_IF_ERROR(write_part(part));
-      part.clear();
+  if (has_fifth_version(*this))
+    encode_value(writer, request_ids.get_forgotten_times().get_ranges());
+  for (const RequestClock clock : kRequestClocks) {
+    for (const RequestGroupPtr& group : request_ids.get_groups(clock)) {
+      if (part.size() >= kPartBytes) {
+        RETURN_IF_ERROR(write_part(part));
+        part.clear();
+      }
+      if (has_fifth_version(*this)) encode_value(writer, clock == RequestClock::kWallTime);
+      encode_value(writer, *group);
     }
-    encode_value(writer, *group);
   }
   return write_part(part);
 }
@@ -253,6 +292,7 @@ void ReplicatedState::decode(ByteReader& reader) {
     decode_stream(reader, *this);
   }
   decode_metadata(reader, *this);
+  decode_forgotten_times(reader, *this);
   while (reader.is_ok() && !reader.is_at_end()) decode_request_group(reader, *this);
 }
 
@@ -294,6 +334,7 @@ Result<ReplicatedState> ReplicatedState::decode_in_parts(
     RETURN_IF_ERROR(decode_next([&](ByteReader& reader) { decode_stream(reader, state); }));
   }
   RETURN_IF_ERROR(decode_next([&](ByteReader& reader) { decode_metadata(reader, state); }));
+  RETURN_IF_ERROR(decode_next([&](ByteReader& reader) { decode_forgotten_times(reader, state); }));
   while (true) {
     if (offset == buffer.size()) RETURN_IF_ERROR(fill_buffer(1));
     if (buffer.empty()) return state;

@@ -47,5 +47,19 @@ TEST(StalledDiskTest, ProbeWaitsForTheEpochsThatWereSealedLongBeforeIt) {
   EXPECT_GT(gateway.probe_replies[1].committed_epoch.value_or(Epoch()).value, stalled_epoch + 10);
 }
 
+TEST(PausedLeaderTest, ProbeConfirmsNoEpochFromBeforeThePause) {
+  TestCluster cluster({.sequencer_count = 1});
+  const ServerId leader = cluster.wait_for_leader();
+  cluster.run_for(1s);
+  cluster.simulator.get_server(leader).get_loop().pause_tasks();
+  FakeGateway& gateway = cluster.get_gateway();
+  gateway.send_message(leader, FreshnessProbe{1});
+  cluster.run_for(8s);
+  const Epoch old_epoch = *gateway.epoch;
+  cluster.simulator.get_server(leader).get_loop().resume_tasks();
+  ASSERT_TRUE(cluster.run_until([&] { return gateway.probe_replies.contains(1); }));
+  EXPECT_GT(gateway.probe_replies[1].committed_epoch, old_epoch);
+}
+
 }  // namespace
 }  // namespace epochgraph

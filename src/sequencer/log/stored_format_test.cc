@@ -154,6 +154,26 @@ TEST(StoredFormatTest, Version4CatalogIsUnchanged) {
   EXPECT_EQ(get_or_throw(decode_from_string<Catalog>(parse_hex(kVersion4Catalog))), catalog);
 }
 
+TEST(StoredFormatTest, Version5RequestIdsAreUnchanged) {
+  std::vector<EpochEntry> entries = make_entries(5);
+  entries[0].wall_time_requests.group = {60'001, {{{1, 2, 3}, 4, 5}}};
+  entries[1].request_group = {6, {{{7, 8, 9}, 10, 11}}};
+  entries[1].wall_time_requests = {{12, {{{13, 14, 15}, 16, 17}}}, 5};
+  ReplicatedState state;
+  for (const EpochEntry& entry : entries) {
+    const std::string payload = encode_entry(entry, 5);
+    state.apply_entry(get_or_throw(decode_from_string<EpochEntry>(payload)), payload);
+  }
+  EXPECT_THAT(absl::BytesToHexString(encode_entry(entries[1], 5)),
+              testing::EndsWith("0c010708090a0b"
+                                "18010d0e0f1011"
+                                "05"));
+  EXPECT_THAT(absl::BytesToHexString(encode_to_string(state)),
+              testing::EndsWith("0102c2a907"
+                                "000c010708090a0b"
+                                "0118010d0e0f1011"));
+}
+
 template <typename T>
 void expect_newer_format_error(const std::string& bytes) {
   const Result<T> decoded = decode_from_string<T>(bytes);

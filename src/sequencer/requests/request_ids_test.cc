@@ -36,9 +36,50 @@ TEST(RequestIdsTest, RemembersAnIdWhileItsTimeIsAccepted) {
   EXPECT_FALSE(log.find_max_request_time());
 }
 
-ReplicatedState make_state() {
+TEST(RequestIdsTest, IdsAheadOfEpochTimeStayWithinTheLimits) {
+  constexpr TimestampMs kGapMs = 1'000'000'000;
+  constexpr std::uint32_t kGroupCount = 2 * RequestIdLog::kMaxSpareGroupCount;
+  RequestIdLog log;
+  RequestIdIndex index;
+  for (std::uint32_t number = 1; number <= kGroupCount; ++number) {
+    const RequestClocks clocks{number * TimestampMs{10}, number * TimestampMs{10} + kGapMs};
+    log.discard_expired_groups(clocks.epoch_time, log.find_forgettable_position(clocks));
+    log.append_group(make_group(*clocks.wall_time, 2 * number, 1), RequestClock::kWallTime);
+    log.append_group(make_group(clocks.epoch_time, 2 * number + 1, 1), RequestClock::kEpochTime);
+    index.update_from(log);
+  }
+  EXPECT_EQ(log.get_groups(RequestClock::kWallTime).size(), RequestIdLog::kMaxSpareGroupCount + 1);
+  for (std::uint32_t number = 1; number <= kGroupCount; ++number) {
+    const TimestampMs time = number * TimestampMs{10};
+    for (const auto& [key, request_time] :
+         {std::pair(2 * number, time + kGapMs), std::pair(2 * number + 1, time)}) {
+      ASSERT_NE(index.find_id({key, 1, 2}) != nullptr,
+                log.get_forgotten_times().find_range(request_time).has_value());
+    }
+  }
+}
+
+TEST(RequestTimeSetTest, MergingKeepsEveryTimeAndAddsNoCurrentOne) {
+  constexpr TimestampMs kEpochTime = 15;
+  RequestTimeSet times;
+  for (TimestampMs time = 0; time < 1000; time += 10) times.add_range({time, time + 1}, kEpochTime);
+  times.add_range({-20, -19}, kEpochTime);
+  EXPECT_EQ(times.get_ranges().size(), RequestTimeSet::kMaxRangeCount);
+  times = RequestTimeSet::parse_ranges(times.format_ranges());
+  for (TimestampMs time = 0; time < 1000; time += 10) EXPECT_TRUE(times.find_range(time + 1));
+  for (const TimestampMs time : {TimestampMs{-18}, kEpochTime, TimestampMs{992}})
+    EXPECT_FALSE(times.find_range(time));
+}
+
+TEST(RequestTimeSetTest, ReadsTheBoundOfAnEarlierBackup) {
+  const RequestTimeSet times = RequestTimeSet::parse_ranges("1000");
+  EXPECT_TRUE(times.find_range(kMinTimestampMs) && times.find_range(1000));
+  EXPECT_FALSE(times.find_range(1001));
+}
+
+ReplicatedState make_state(ClusterVersion version = kFourthClusterVersion) {
   Catalog catalog;
-  catalog.cluster_version = kFourthClusterVersion;
+  catalog.cluster_version = version;
   return {.catalog = std::make_shared<const Catalog>(std::move(catalog))};
 }
 
@@ -75,6 +116,22 @@ TEST(RequestIdsTest, UntrimmedHistoryReleasesExpiredIds) {
   EXPECT_EQ(history.get_state().request_ids.get_id_count(), 31U);
   EXPECT_EQ(history.find_trim_point(80)->state->request_ids.get_id_count(), 0U);
   EXPECT_EQ(history.find_trim_point(125)->state->request_ids.get_id_count(), 31U);
+}
+
+TEST(RequestIdsTest, TrimPointAccountsForEveryRequest) {
+  constexpr TimestampMs kGapMs = 3'600'000;
+  EpochHistory history(5000, std::uint64_t{1} << 30);
+  history.reset_to(0, make_state(kFifthClusterVersion), {});
+  for (std::uint32_t second = 1; second <= 150; ++second) {
+    EpochEntry entry{Epoch(second), second * TimestampMs{1000}};
+    entry.wall_time_requests = {make_group(entry.timestamp + kGapMs, second, 1), second / 10};
+    ASSERT_TRUE(history.apply_entry(encode_to_string(entry), {}));
+  }
+  const ReplicatedState state = get_or_throw(
+      decode_from_string<ReplicatedState>(encode_to_string(*history.find_trim_point(80)->state)));
+  EXPECT_EQ(state.request_ids.get_groups(RequestClock::kWallTime).size(), 65U);
+  EXPECT_EQ(state.request_ids.get_forgotten_times().format_ranges(), "3541000:3615000");
+  EXPECT_EQ(state.make_backup_request_time()->value, "3541000:3680000");
 }
 
 }  // namespace

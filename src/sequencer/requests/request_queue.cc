@@ -1,11 +1,10 @@
 #include "sequencer/requests/request_queue.h"
 
-#include <absl/strings/numbers.h>
-
 #include <algorithm>
 
 #include "sequencer/admission/batch_checks.h"
 #include "sequencer/admission/write_preconditions.h"
+#include "sequencer/clock/clock_filter.h"
 
 namespace epochgraph {
 namespace {
@@ -27,6 +26,23 @@ bool are_headers_valid(const std::vector<RequestHeader>& headers, std::string_vi
     records.remove_prefix(header.byte_count);
   }
   return records.empty() && !headers.empty();
+}
+
+Result<RequestClock> find_request_clock(TimestampMs time, const RequestClocks& clocks) {
+  if (clocks.wall_time && is_request_time_near(time, *clocks.wall_time))
+    return RequestClock::kWallTime;
+  if (is_request_time_near(time, clocks.epoch_time)) return RequestClock::kEpochTime;
+  const std::string wall_time_text = clocks.wall_time
+                                         ? fmt::format(" and from the sequencers' clocks ({})",
+                                                       format_timestamp(*clocks.wall_time))
+                                         : "";
+  return make_error(kInvalid, "\"request_time\" ({}) is over {} s from epoch time ({}){}; {}",
+                    format_timestamp(time), kRequestTimeToleranceMs / 1000,
+                    format_timestamp(clocks.epoch_time), wall_time_text, kUnknownOutcome);
+}
+
+std::string format_range_end(const format::StoredTimeRange& range) {
+  return format_timestamp(std::min(range.last_ms, kMaxTimestampMs));
 }
 
 }  // namespace
@@ -70,9 +86,12 @@ std::optional<AdmittedBatch> RequestQueue::admit_batch(const BatchRoom& room,
   if (history.get_catalog().cluster_version < kFourthClusterVersion)
     status = make_error(ErrorCode::kUnavailable, "\"events\" needs cluster_version 4");
   std::vector<RequestOutcome>& outcomes = outcomes_.at(held.origin);
+  TimeRules rules{read_clocks()};
+  if (const std::optional<std::string_view> text = tail_.metadata.find_value(kBackupRequestTimeKey))
+    rules.restored_times = RequestTimeSet::parse_ranges(*text);
   std::string_view records = held.records;
   for (const RequestHeader& header : held.headers) {
-    outcomes.push_back(status ? admit_request(header, records.substr(0, header.byte_count),
+    outcomes.push_back(status ? admit_request(header, records.substr(0, header.byte_count), rules,
                                               is_growth_throttled, batch)
                               : RequestOutcome{.error = status.get_error()});
     records.remove_prefix(header.byte_count);
@@ -84,21 +103,29 @@ std::optional<AdmittedBatch> RequestQueue::admit_batch(const BatchRoom& room,
   return batch;
 }
 
-// The last sealed timestamp is at least the committed one, by which the log discards ids.
-Status RequestQueue::check_request_time(TimestampMs time) const {
-  const TimestampMs epoch_time = tail_.clock.get_timestamp();
-  if (std::abs(time - epoch_time) > kRequestTimeToleranceMs) {
-    return make_error(kInvalid, "\"request_time\" ({}) is over {} s from epoch time ({}); {}",
-                      format_timestamp(time), kRequestTimeToleranceMs / 1000,
-                      format_timestamp(epoch_time), kUnknownOutcome);
+RequestClocks RequestQueue::read_clocks() const {
+  RequestClocks clocks{tail_.clock.get_timestamp()};
+  // The committed version determines the encoding of the entry.
+  if (std::abs(tail_.clock.get_gap_ms()) > kMaxHealthySkewMs &&
+      history.get_catalog().cluster_version >= kFifthClusterVersion) {
+    clocks.wall_time = clocks.epoch_time + tail_.clock.get_gap_ms();
   }
-  const std::optional<std::string_view> text = tail_.metadata.find_value(kBackupRequestTimeKey);
-  if (TimestampMs backup_time = 0;
-      text && absl::SimpleAtoi({text->data(), text->size()}, &backup_time) && time <= backup_time) {
+  return clocks;
+}
+
+// The index of the ids and the forgotten times are both those of the committed state.
+Status RequestQueue::check_time_is_unused(TimestampMs time, const TimeRules& rules) const {
+  if (const auto range = rules.restored_times.find_range(time)) {
     return make_error(kInvalid,
                       "\"request_time\" ({}) is not after the last request of the restored backup "
                       "({}); {}",
-                      format_timestamp(time), format_timestamp(backup_time), kUnknownOutcome);
+                      format_timestamp(time), format_range_end(*range), kUnknownOutcome);
+  }
+  if (const auto range = history.get_state().request_ids.get_forgotten_times().find_range(time)) {
+    return make_error(kInvalid,
+                      "\"request_time\" ({}) is among the times, up to {}, of requests from before "
+                      "a step of the clocks, whose ids the log has forgotten; {}",
+                      format_timestamp(time), format_range_end(*range), kUnknownOutcome);
   }
   return {};
 }
@@ -117,9 +144,10 @@ Status RequestQueue::check_new_events(const RequestHeader& header, std::string_v
 }
 
 RequestOutcome RequestQueue::admit_request(const RequestHeader& header, std::string_view records,
-                                           bool is_growth_throttled, AdmittedBatch& batch) {
-  if (const Status status = check_request_time(header.time); !status)
-    return {.error = status.get_error()};
+                                           const TimeRules& rules, bool is_growth_throttled,
+                                           AdmittedBatch& batch) {
+  const Result<RequestClock> clock = find_request_clock(header.time, rules.clocks);
+  if (!clock) return {.error = clock.get_error()};
   const EventHash events_hash = compute_event_hash(records);
   const auto uncommitted = uncommitted_index_.find(header.key);
   if (const format::StoredRequestId* known =
@@ -134,6 +162,8 @@ RequestOutcome RequestQueue::admit_request(const RequestHeader& header, std::str
     error.fields.push_back({"seq", static_cast<std::int64_t>(known->position)});
     return {.error = std::move(error)};
   }
+  if (const Status status = check_time_is_unused(header.time, rules); !status)
+    return {.error = status.get_error()};
   if (const Status status = check_new_events(header, records, is_growth_throttled); !status)
     return {.error = status.get_error()};
 
@@ -142,11 +172,20 @@ RequestOutcome RequestQueue::admit_request(const RequestHeader& header, std::str
   const format::StoredRequestId& id = uncommitted_ids_.emplace_back(
       format::StoredRequestId{header.key, events_hash, batch.last_position});
   uncommitted_index_[id.key] = &id;
-  format::StoredRequestGroup& group = tail_.open.request_group;
+  format::StoredRequestGroup& group = *clock == RequestClock::kWallTime
+                                          ? tail_.open.wall_time_request_group
+                                          : tail_.open.request_group;
   group.max_request_time_ms =
       group.ids.empty() ? header.time : std::max(group.max_request_time_ms, header.time);
   group.ids.push_back(id);
   return {id.position};
+}
+
+void RequestQueue::move_ids_to(EpochEntry& entry) {
+  entry.request_group = std::move(tail_.open.request_group);
+  entry.wall_time_requests = {
+      std::move(tail_.open.wall_time_request_group),
+      history.get_state().request_ids.find_forgettable_position(read_clocks())};
 }
 
 std::vector<RequestOutcome> RequestQueue::take_outcomes(const RequestOrigin& origin) {

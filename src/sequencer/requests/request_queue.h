@@ -33,6 +33,8 @@ class RequestQueue : private LeaderDependencies {
   // Returns the oldest batch, with only the records of its new requests, if it fits in `room`. Its
   // ids enter the open epoch, and so must its records. Requires a ready leader.
   std::optional<AdmittedBatch> admit_batch(const BatchRoom& room, bool is_growth_throttled);
+  // Gives `entry` the ids of the open epoch, and says which earlier ones the state forgets.
+  void move_ids_to(EpochEntry& entry);
   // Call once the epoch of the admitted batch from `origin` is committed.
   std::vector<RequestOutcome> take_outcomes(const RequestOrigin& origin);
   // Removes the batches whose timeout has elapsed.
@@ -53,12 +55,21 @@ class RequestQueue : private LeaderDependencies {
     MonotonicTime deadline;
   };
 
-  Status check_request_time(TimestampMs time) const;
+  // What decides about the request_time of each request of a batch.
+  struct TimeRules {
+    RequestClocks clocks;
+    RequestTimeSet restored_times;  // See kBackupRequestTimeKey.
+  };
+
+  RequestClocks read_clocks() const;
+  // Fails if a request with `time` may repeat one whose id the log lacks.
+  Status check_time_is_unused(TimestampMs time, const TimeRules& rules) const;
   Status check_new_events(const RequestHeader& header, std::string_view records,
                           bool is_growth_throttled) const;
   // Appends `records` to `batch` if the request is new and valid.
   RequestOutcome admit_request(const RequestHeader& header, std::string_view records,
-                               bool is_growth_throttled, AdmittedBatch& batch);
+                               const TimeRules& rules, bool is_growth_throttled,
+                               AdmittedBatch& batch);
 
   LogTail& tail_;
   BatchQueue& batches_;

@@ -12,6 +12,7 @@
 #include "tools/backup/id_text_table.h"
 #include "tools/directory_lock.h"
 #include "tools/export/table_writer.h"
+#include "tools/json_document.h"
 #include "tools/location.h"
 #include "tools/parallel_tasks.h"
 #include "tools/progress_bar.h"
@@ -30,6 +31,7 @@ struct ExportState {
   const GraphExportOptions& options;
   const Epoch epoch;
   const Schema schema;
+  const std::optional<TimestampMs> unconfirmed_time;  // At which queries read `epoch`.
   IdTextTable id_texts{options.thread_count * kBytesPerThread};
   std::mutex mutex;
   std::vector<ExportedFile> files;  // Guarded by `mutex`.
@@ -40,6 +42,23 @@ bool is_same_element(const Record& left, const Record& right) {
          (!left.is_edge_operation() ||
           (left.target == right.target && left.edge_type == right.edge_type &&
            left.edge_id == right.edge_id));
+}
+
+std::optional<TimestampMs> fetch_unconfirmed_time(ApiClient& client, Epoch epoch,
+                                                  Duration retry_duration) {
+  const JsonDocument reply(get_or_throw(
+      client.send_with_retries({"POST", "/v1/query", format_probe_query(epoch)}, retry_duration)));
+  if (!reply["unconfirmed_time"].is_string()) return std::nullopt;
+  return get_or_throw(parse_timestamp(get_text(reply["unconfirmed_time"])));
+}
+
+// The pages serve backups too, so they have every edge that is live at epoch time.
+bool is_hidden_from_queries(const Record& edge, const ExportState& state) {
+  const std::optional<TtlDefinition>& ttl = state.schema.get_edge_type(edge.edge_type).ttl;
+  if (!ttl || !state.unconfirmed_time) return false;
+  const auto time = std::ranges::find(edge.properties, ttl->property, &PropertyUpdate::property);
+  return time != edge.properties.end() &&
+         time->value.bits <= *state.unconfirmed_time - ttl->duration_ms;
 }
 
 // Writes the nodes or the edges of one partition, a page per step.
@@ -92,6 +111,7 @@ class SectionExporter {
     Record& record = *element_;
     TableKey key{EdgeTypeId(), record.node.label, LabelId()};
     if (record.is_edge_operation()) {
+      if (is_hidden_from_queries(record, state_)) return;
       key = {record.edge_type, record.node.label, record.target.label};
       if (!state_.id_texts.resolve_endpoint(record.node) ||
           !state_.id_texts.resolve_endpoint(record.target)) {
@@ -179,7 +199,8 @@ ExportManifest export_newest_epoch(const GraphExportOptions& options, ApiClient&
   BackupLease lease(options.client, fetch_restore_status(client, retry_duration).epoch, partitions);
   const BackupManifest snapshot =
       fetch_closed_snapshot(client, retry_duration, /*includes_sources=*/false);
-  ExportState state{options, snapshot.epoch, get_or_throw(parse_schema_json(snapshot.schema_json))};
+  ExportState state{options, snapshot.epoch, get_or_throw(parse_schema_json(snapshot.schema_json)),
+                    fetch_unconfirmed_time(client, snapshot.epoch, retry_duration)};
   if (const Status status = catch_error([&] { export_partitions(state, partitions, lease); });
       !status) {
     const Status removal = catch_error([&] { remove_files(state); });
