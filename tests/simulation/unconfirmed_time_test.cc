@@ -1,4 +1,5 @@
 // Queries and ingestion while a gap separates epoch time from the clocks of the sequencers.
+#include <absl/strings/str_replace.h>
 #include <gmock/gmock.h>
 
 #include "model/schema_json.h"
@@ -197,20 +198,35 @@ TEST_P(SuppressionTimeTest, ConfirmationShortensNoSuppressionFromAfterThePowerCu
 }
 
 TEST_P(SuppressionTimeTest, StepOfRunningClocksShortensNoLaterSuppression) {
-  // The members adopt the smaller step by themselves after 30 s.
   const Duration step = GetParam() ? Duration(2h) : Duration(50s);
   suppress_node(-10, "PT3H");
   clock_error_ = step;
   set_clock_error(step);
   run_for(1s);
   for (const int id : {-10, -11}) suppress_node(id, "PT60S");
-  if (GetParam()) submit_command(ConfirmTime{get_true_time() + step / 1ms});
+  submit_command(ConfirmTime{get_true_time() + step / 1ms});
   run_for(55s);
   EXPECT_EQ(check_reads(step).time_offset_ms, 0);
   EXPECT_TRUE(is_upsert_suppressed(-11));
   run_for(7s);
   EXPECT_FALSE(is_upsert_suppressed(-11));
   EXPECT_TRUE(is_upsert_suppressed(-10));
+}
+
+TEST_P(SuppressionTimeTest, LaterGapDoesNotPostponeASuppression) {
+  suppress_node(-10, "PT1S");
+  // Without a confirmation, the first gap ends by a correction of the clocks.
+  const Duration clock_error = GetParam() ? Duration() : Duration(1h);
+  cut_power(GetParam() ? Duration(20min) : Duration(), clock_error);
+  suppress_node(-11, "PT1H");
+  GetParam() ? submit_command(ConfirmTime{get_true_time()}) : set_clock_error(0s);
+  run_for(2s);
+  cut_power(58min);
+  submit_command(ConfirmTime{get_true_time()});
+  run_for(100s);
+  EXPECT_TRUE(is_upsert_suppressed(-11));
+  run_for(20s);
+  EXPECT_FALSE(is_upsert_suppressed(-11));
 }
 
 INSTANTIATE_TEST_SUITE_P(Variants, SuppressionTimeTest, testing::Bool());
@@ -249,6 +265,109 @@ TEST_F(UnconfirmedTimeTest, CorrectionOfAStepOfTwoHoursConfirmsTheTime) {
   run_for(1s);
   EXPECT_EQ(check_reads().time_offset_ms, 0);
   EXPECT_THAT(fetch_status().problems, testing::IsEmpty());
+}
+
+TEST_F(UnconfirmedTimeTest, CorrectedSmallStepDestroysNoEdge) {
+  set_clock_error(55s);
+  run_for(150s);
+  check_reads(55s);
+  set_clock_error(0s);
+  run_for(1s);
+  check_reads();
+}
+
+TEST_F(UnconfirmedTimeTest, LongerTtlWaitsForTheConfirmation) {
+  const auto change_ttl = [&](std::string_view duration) {
+    Schema schema = *parse_schema_json(
+        absl::StrReplaceAll(std::string(kSchema), {{"PT30M", std::string(duration)}}));
+    return wait_for_result<Result<Epoch>>([&](auto callback) {
+      get_gateway().put_schema({schema, SchemaConsent::kDataLoss}, 2s, callback);
+    });
+  };
+  cut_power(1h);
+  const Result<Epoch> refusal = change_ttl("P1D");
+  ASSERT_FALSE(refusal);
+  EXPECT_THAT(refusal.get_error().message, HasSubstr("/v1/clock"));
+  EXPECT_TRUE(change_ttl("PT29M"));
+  submit_command(ConfirmTime{get_true_time()});
+  EXPECT_EQ(fetch_integer(kCountQueries[0], get_or_throw(change_ttl("P1D"))), 0);
+}
+
+class RequestTimeTest : public UnconfirmedTimeTest {
+ protected:
+  using UnconfirmedTimeTest::UnconfirmedTimeTest;
+
+  // Returns the request's skipped_count.
+  Result<std::uint64_t> send_checkout(std::string id, TimestampMs request_time) {
+    const auto reply = wait_for_result<Result<QueryResponse>>([&](auto callback) {
+      get_gateway().get_frontend().execute_queries(
+          {.statements = {{"RETURN 1"}},
+           .events = RequestEvents{R"([{"op": "upsert_node", "label": "A", "id": 1}])",
+                                   std::move(id), request_time}},
+          callback);
+    });
+    RETURN_IF_ERROR(reply);
+    return reply->receipt->skipped_count;
+  }
+  void expect_refusal(std::string id, TimestampMs request_time, const std::string& reason) {
+    const Result<std::uint64_t> reply = send_checkout(std::move(id), request_time);
+    ASSERT_FALSE(reply);
+    EXPECT_THAT(reply.get_error().message, HasSubstr(reason));
+  }
+};
+
+TEST_F(RequestTimeTest, RequestFromWrongClocksIsRecognizedWhenItsTimeComes) {
+  const TimestampMs future_time = get_true_time() + 5min / 1ms;
+  set_clock_error(5min);
+  run_for(1s);
+  EXPECT_EQ(get_or_throw(send_checkout("early", future_time)), 0U);
+  set_clock_error(0s);
+  run_for(4min);
+  cut_power(50s);
+  EXPECT_EQ(get_or_throw(send_checkout("early", future_time)), 1U);
+  EXPECT_EQ(get_or_throw(send_checkout("new", future_time)), 0U);
+}
+
+TEST_F(RequestTimeTest, ForgottenRequestIsRefusedWhenTheClocksReturnToItsTime) {
+  const TimestampMs old_time = get_true_time();
+  EXPECT_EQ(get_or_throw(send_checkout("old", old_time)), 0U);
+  run_for(200s);
+  cut_power(0s, -200s);
+  expect_refusal("old", old_time, "forgotten");
+  EXPECT_EQ(get_or_throw(send_checkout("new", old_time + 5000)), 0U);
+}
+
+TEST_F(RequestTimeTest, RetryIsRecognizedAcrossTheConfirmation) {
+  cut_power(7h);
+  const TimestampMs time = get_true_time();
+  EXPECT_EQ(get_or_throw(send_checkout("a", time)), 0U);
+  expect_refusal("b", time - 1h / 1ms, "from the sequencers' clocks");
+  submit_command(ConfirmTime{time});
+  run_for(25s);
+  EXPECT_EQ(get_or_throw(send_checkout("a", time)), 1U);
+}
+
+class FourthVersionTimeTest : public RequestTimeTest {
+ protected:
+  FourthVersionTimeTest() : RequestTimeTest(kFourthClusterVersion) {}
+};
+
+TEST_F(FourthVersionTimeTest, RequestsFromBeforeTheUpgradeAreNotAppliedAgain) {
+  const TimestampMs old_time = get_true_time();
+  EXPECT_EQ(get_or_throw(send_checkout("forgotten", old_time)), 0U);
+  run_for(100s);
+  const TimestampMs recent_time = get_true_time();
+  EXPECT_EQ(get_or_throw(send_checkout("remembered", recent_time)), 0U);
+  cut_power(1h);
+  // A member of release 0.3.0 would forget this id too early.
+  expect_refusal("new", get_true_time(), "from epoch time");
+
+  simulator.network.message_filter = nullptr;
+  run_for(5s);
+  EXPECT_EQ(get_or_throw(send_checkout("new", get_true_time())), 0U);
+  EXPECT_EQ(get_or_throw(send_checkout("remembered", recent_time)), 1U);
+  cut_power(0s, (old_time - get_true_time()) * 1ms);
+  expect_refusal("forgotten", old_time, "forgotten");
 }
 
 class ThirdVersionTimeTest : public UnconfirmedTimeTest {
