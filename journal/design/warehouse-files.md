@@ -27,7 +27,7 @@ The places where that text could mislead:
 
 - A decimal `12.000` would be refused as grouped thousands, so only a string keeps trailing zeros.
 - The shortest text of the 32-bit float 123456792 is `123456790`, a valid but wrong id. A whole float from 2^24 or 2^53 on gets an exponent, which `int` refuses.
-- `INT96` is an instant for Spark and a local time for Impala, and the file does not say which. It needs `--timezone`.
+- `INT96` is an instant for Spark and a local time for Impala, and it needs `--timezone` unless the footer names Spark ([WRONG-100](../bugs/WRONG-100-spark-times.md)).
 - A directory `name=NULL` is a null for some writers and text for others, so it needs an option.
 - A Delta or Hudi directory looks like partitioned Parquet, but also holds the files of deleted rows. It is refused.
 

@@ -137,6 +137,13 @@ void ImportRecords::add_record(const std::string& name,
   }
 }
 
+bool ImportRecords::lacks_key_record(const std::vector<FileSummary>& files) const {
+  const auto is_recorded = [&](const KeyColumn& key) { return keys_.contains(key.name_hash); };
+  return !has_new_ids_ && std::ranges::any_of(files, [&](const FileSummary& file) {
+    return !std::ranges::all_of(file.key_columns, is_recorded);
+  });
+}
+
 std::map<std::uint64_t, ScalarType> ImportRecords::resolve_key_types(
     const std::vector<FileSummary>& files) const {
   std::map<std::uint64_t, ScalarType> types;

@@ -38,6 +38,8 @@ class ImportRecords {
   ImportRecords(const ImportStreams& streams, bool has_new_ids);
 
   bool may_have_legacy_ids() const { return may_have_legacy_ids_; }
+  // Whether a key column of `files` has no recorded type, and --new-ids does not choose it.
+  bool lacks_key_record(const std::vector<FileSummary>& files) const;
   // The value of CsvOptions::key_types under which `files` match the earlier imports.
   std::map<std::uint64_t, ScalarType> resolve_key_types(
       const std::vector<FileSummary>& files) const;

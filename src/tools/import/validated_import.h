@@ -8,7 +8,6 @@ namespace epochgraph {
 
 class ValidatedImport {
  public:
-  // `schema` outlives this object.
   ValidatedImport(std::vector<ImportSource> sources, const Schema& schema, CsvOptions options,
                   std::size_t thread_count);
 
@@ -24,16 +23,21 @@ class ValidatedImport {
 
  private:
   struct Reading {
-    Reading(const ValidatedImport& import, CsvOptions csv_options);
+    Reading(const ValidatedImport& import, Schema read_schema, CsvOptions csv_options);
 
+    const Schema schema;
     CsvOptions options;
     ImportFiles files;
   };
 
+  // Null unless the files are valid, and `streams` has a run of their events.
+  std::unique_ptr<Reading> find_loaded_reading(const ImportStreams& streams, Schema schema,
+                                               CsvOptions options) const;
+  // Sets the key types under which release 0.3.0, which recorded none, has loaded the files.
+  void recover_key_types(const ImportStreams& streams, CsvOptions& options) const;
   void match_legacy_ids(const ImportStreams& streams, bool has_new_rows);
 
   const std::vector<ImportSource> sources_;
-  const Schema& schema_;
   const std::size_t thread_count_;
   std::unique_ptr<Reading> reading_;
 };

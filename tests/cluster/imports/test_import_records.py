@@ -7,6 +7,7 @@ from pathlib import Path
 import pytest
 
 from harness.cluster import Cluster, run_command
+from harness.events import upsert_edge
 
 SUMMED_LABEL = {
     "id": "int",
@@ -48,12 +49,32 @@ def write_transfers(path: Path, row_count: int) -> list[str]:
     return ["--edges", f"SENT:A:A={path}", "--id-from", "at,amount,note"]
 
 
+def put_edge_properties(cluster: Cluster, directory: Path, properties: dict[str, str]) -> None:
+    schema = copy.deepcopy(SCHEMA)
+    schema["edges"]["SENT"]["props"] = properties
+    path = directory / "schema.json"
+    path.write_text(json.dumps(schema))
+    run_command("schema", path, "--allow-data-loss", "--url", cluster.get_url())
+
+
+@pytest.mark.parametrize(
+    "properties", [{}, {"at": "timestamp", "amount": "float"}], ids=["drop", "add"]
+)
+def test_key_types_of_release_030_are_recovered(cluster: Cluster, tmp_path: Path, properties: dict):
+    """The id and the stream are those that 0.3.0 made of the file."""
+    event = upsert_edge("SENT", ("A", 1), ("A", 2), at="2027-01-06T09:00:00Z")
+    cluster.create_client().append_events(
+        [event | {"id": 7344559402325784357}], "import-8aa344eedca3a8ec-run1-v2"
+    )
+    put_edge_properties(cluster, tmp_path, properties)
+    for row_count in [1, 2]:
+        run_import(cluster, *write_transfers(tmp_path / "a.csv", row_count), *UTC)
+        assert fetch_row(cluster, "MATCH ()-[s:SENT]->() RETURN count(s)") == [row_count]
+
+
 def test_key_columns_keep_their_types_through_schema_changes(cluster: Cluster, tmp_path: Path):
     run_import(cluster, *write_transfers(tmp_path / "a.csv", 2), *UTC)
-    schema = copy.deepcopy(SCHEMA)
-    schema["edges"]["SENT"]["props"] = {"amount": "float"}
-    (tmp_path / "schema.json").write_text(json.dumps(schema))
-    run_command("schema", tmp_path / "schema.json", "--allow-data-loss", "--url", cluster.get_url())
+    put_edge_properties(cluster, tmp_path, {"amount": "float"})
     query = "MATCH ()-[s:SENT]->() RETURN count(s), sum(s.amount)"
     for row_count, total in [(2, 2.0), (3, 4.5)]:
         run_import(cluster, *write_transfers(tmp_path / "a.csv", row_count), *UTC)
