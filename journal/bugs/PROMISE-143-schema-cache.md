@@ -6,10 +6,10 @@
 
 **Cause.** Each of eight threads kept its own compiled schemas, and discarded all of them at 2 MiB. The downloads were discarded together at 16 MiB.
 
-**Fix.** A schema is compiled once, when it is fetched, and all threads share it. At 16 MiB, only the excess is evicted.
+**Fix.** A schema is compiled once, when it is fetched, and all threads share it. Schemas with the same references share their compiled types. At 16 MiB, only the excess is evicted.
 
-**Open.** A shared reference is still compiled and counted for each schema, and the limit is fixed. A topic whose current schemas exceed it fetches some of them repeatedly.
+**Options.** A higher limit for each thread would have multiplied the memory by eight.
 
-**Cost.** None measured; the limit on compiled text is the same in all.
+**Cost.** The reader's thread compiles, also a key's schema that the mapping does not read. A topic whose current schemas exceed the fixed limit still fetches some of them repeatedly.
 
-**Test.** `FullCacheEvictsOnlyItsExcess`.
+**Test.** `SchemasShareTheirReferences`, `FullCacheEvictsOnlyItsExcess`.

@@ -7,9 +7,9 @@
 **Cause.** The migration makes each read of a condition optional.
 
 **Fix.** If no entry matches, each migrated condition's presence test is evaluated. The message is invalid if an absent field made a condition null, as in 0.2.1.
+A field that some element of a list has is present; testing each element halted at 4 of the 9,421 recorded results that 0.2.1 accepted.
 
 **Open.** The migrated text cannot express this rule, so it ends with the `PUT` or the `restore` of that text, whose `optional` reads are to be reviewed. A property of a renamed field stays unchanged, as in 0.2.1.
-A field of a list's element does not count: testing each element halted at 4 of the 9,421 recorded results that 0.2.1 accepted.
 The rare differences in computed nulls remain; no fix for them was tried.
 
 **Cost.** One more evaluation of each condition for a message that matches no entry.

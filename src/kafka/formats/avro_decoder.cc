@@ -248,26 +248,32 @@ Value convert_node(const Node& node, const MessageProjection& projection) {
 
 class AvroDecoder final : public SchemaDecoder {
  public:
-  explicit AvroDecoder(const RegisteredSchema& schema) : schema_(schema) {}
+  AvroDecoder(std::span<const RegisteredSchema::File> files,
+              std::shared_ptr<const AvroSchema> references)
+      : schema_(std::make_shared<AvroSchema>(files, std::move(references))) {}
 
   Value decode_message(std::string_view bytes, const MessageProjection& projection) const override {
-    const AvroType& type = schema_.get_root();
+    const AvroType& type = schema_->get_root();
     // A registry's serializers write the schema "bytes" without a length.
     if (type.kind == AvroKind::kBytes) return convert_binary({.type = &type, .bytes = bytes});
     std::array<std::byte, 16 << 10> initial_buffer;  // NOLINT(*-member-init)
     return convert_node(TreeReader(bytes, initial_buffer).read_message(type), projection);
   }
 
-  RecordTypes list_record_types() const override { return schema_.list_record_types(); }
+  RecordTypes list_record_types() const override { return schema_->list_record_types(); }
+
+  std::unique_ptr<SchemaDecoder> add_file(const RegisteredSchema::File& file) const override {
+    return std::make_unique<AvroDecoder>(std::span(&file, 1), schema_);
+  }
 
  private:
-  AvroSchema schema_;
+  std::shared_ptr<const AvroSchema> schema_;
 };
 
 }  // namespace
 
 std::unique_ptr<SchemaDecoder> create_avro_decoder(const RegisteredSchema& schema) {
-  return std::make_unique<AvroDecoder>(schema);
+  return std::make_unique<AvroDecoder>(schema.files, nullptr);
 }
 
 }  // namespace epochgraph

@@ -51,13 +51,14 @@ void copy_known_attributes(ondemand::value json, int depth, JsonWriter& writer) 
 }
 
 // Returns an array of the files.
-element parse_files(const RegisteredSchema& registered, simdjson::dom::document& document) {
+element parse_files(std::span<const RegisteredSchema::File> files,
+                    simdjson::dom::document& document) {
   try {
     std::string text;
     JsonWriter writer(text);
     writer.begin_array();
     ondemand::parser file_parser;
-    for (const RegisteredSchema::File& file : registered.files) {
+    for (const RegisteredSchema::File& file : files) {
       // A scalar at the root of a document is no ondemand::value.
       const simdjson::padded_string json(fmt::format("[{}]", strip_byte_order_mark(file.text)));
       ondemand::document file_document = file_parser.iterate(json);
@@ -133,16 +134,18 @@ std::string qualify_name(std::string_view name, std::string_view name_space) {
 
 }  // namespace
 
-AvroSchema::AvroSchema(const RegisteredSchema& registered) {
-  const simdjson::dom::array files = parse_files(registered, document_).get_array();
-  for (const element file : files) {
+AvroSchema::AvroSchema(std::span<const RegisteredSchema::File> files,
+                       std::shared_ptr<const AvroSchema> references)
+    : references_(std::move(references)), file_index_(references_ ? references_->file_index_ : 0) {
+  const simdjson::dom::array schemas = parse_files(files, document_).get_array();
+  for (const element file : schemas) {
     root_ = add_type(file, "");
     ++file_index_;
   }
 }
 
 RecordTypes AvroSchema::list_record_types() const {
-  RecordTypes types;
+  RecordTypes types = references_ ? references_->list_record_types() : RecordTypes();
   for (const auto& [name, named] : named_types_) {
     if (named.type->kind != AvroKind::kRecord) continue;
     for (const std::string_view field_name : named.type->names) types[name].emplace(field_name);
@@ -187,10 +190,11 @@ const AvroType* AvroSchema::add_named_type(element json, AvroKind kind,
       json["namespace"].is_string() ? get_text(json["namespace"]) : enclosing_namespace);
   AvroType& type = types_.emplace_back(AvroType{kind});
   // Two references of a registry may each define a type that both use.
-  NamedType& named = named_types_[full_name];
-  named = {&type, json, file_index_,
-           named.is_ambiguous || (named.type != nullptr &&
-                                  simdjson::minify(named.definition) != simdjson::minify(json))};
+  const NamedType* earlier = find_definition(full_name);
+  const bool is_ambiguous =
+      earlier != nullptr &&
+      (earlier->is_ambiguous || simdjson::minify(earlier->definition) != simdjson::minify(json));
+  named_types_[full_name] = {&type, json, file_index_, is_ambiguous};
   if (kind == AvroKind::kFixed) {
     type.fixed_size = get_attribute<std::uint64_t>(json, "size");
   } else if (kind == AvroKind::kEnum) {
@@ -218,16 +222,21 @@ const AvroType* AvroSchema::add_named_type(element json, AvroKind kind,
   return &type;
 }
 
+const AvroSchema::NamedType* AvroSchema::find_definition(const std::string& full_name) const {
+  if (const auto entry = named_types_.find(full_name); entry != named_types_.end())
+    return &entry->second;
+  return references_ ? references_->find_definition(full_name) : nullptr;
+}
+
 const AvroType* AvroSchema::find_named_type(std::string_view name,
                                             std::string_view enclosing_namespace) const {
-  auto entry = named_types_.find(qualify_name(name, enclosing_namespace));
+  const NamedType* named = find_definition(qualify_name(name, enclosing_namespace));
   // Avro's Java library refers so to a type without a namespace.
-  if (entry == named_types_.end()) entry = named_types_.find(std::string(name));
-  if (entry == named_types_.end())
-    refuse_schema(fmt::format("the type {} is not defined", quote_text(name)));
-  if (entry->second.is_ambiguous && entry->second.file_index != file_index_)
+  if (named == nullptr) named = find_definition(std::string(name));
+  if (named == nullptr) refuse_schema(fmt::format("the type {} is not defined", quote_text(name)));
+  if (named->is_ambiguous && named->file_index != file_index_)
     refuse_schema(fmt::format("the type {} has two different definitions", quote_text(name)));
-  return entry->second.type;
+  return named->type;
 }
 
 }  // namespace epochgraph

@@ -6,6 +6,7 @@
 
 #include <deque>
 #include <map>
+#include <span>
 
 #include "kafka/formats/logical_types.h"
 #include "kafka/formats/schema_registry.h"
@@ -53,8 +54,10 @@ struct AvroType {
 
 class AvroSchema {
  public:
-  // Throws ErrorException with kUnskippableCode.
-  explicit AvroSchema(const RegisteredSchema& registered);
+  // `files` may refer to the types of `references`, which may be null. Throws ErrorException with
+  // kUnskippableCode.
+  AvroSchema(std::span<const RegisteredSchema::File> files,
+             std::shared_ptr<const AvroSchema> references);
 
   const AvroType& get_root() const { return *root_; }
   RecordTypes list_record_types() const;
@@ -70,9 +73,12 @@ class AvroSchema {
   const AvroType* add_type(simdjson::dom::element json, std::string_view enclosing_namespace);
   const AvroType* add_named_type(simdjson::dom::element json, AvroKind kind,
                                  std::string_view enclosing_namespace);
+  // Returns nullptr unless the name is defined here or in the references.
+  const NamedType* find_definition(const std::string& full_name) const;
   const AvroType* find_named_type(std::string_view name,
                                   std::string_view enclosing_namespace) const;
 
+  std::shared_ptr<const AvroSchema> references_;
   simdjson::dom::document document_;  // Owns the names.
   std::deque<AvroType> types_;
   std::map<std::string, NamedType> named_types_;  // The latest definition of each full name.

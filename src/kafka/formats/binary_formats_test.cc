@@ -393,6 +393,24 @@ TEST_F(BinaryFormatTest, RenamedOptionalFieldIsFoundInEarlierVersions) {
   EXPECT_TRUE(registry_.load_schema(99, {{"amount"}, {"amount"}}));
 }
 
+TEST_F(BinaryFormatTest, SchemasShareTheirReferences) {
+  const std::string padding(1'000'000, ' ');
+  register_schema("/subjects/a/versions/1?deleted=true", "AVRO",
+                  R"({"type": "enum", "name": "E", "symbols": ["X"]})" + padding);
+  register_schema("/subjects/p/versions/1?deleted=true", "PROTOBUF",
+                  "message C { optional int32 a = 1; }" + padding);
+  for (int index = 0; index < 20; ++index) {
+    EXPECT_EQ(decode_avro(R"("E")", "\0"s, R"([{"name": "E", "subject": "a", "version": 1}])"),
+              R"("X")");
+    EXPECT_EQ(decode_protobuf(R"(import "c.proto"; message P { optional C c = 1; })",
+                              "\0"s + encode_field(1, ""),
+                              R"([{"name": "c.proto", "subject": "p", "version": 1}])"),
+              R"({"c":{"a":null}})");
+  }
+  registry_.evict_schemas();
+  for (std::uint32_t id = 1; id <= id_; ++id) EXPECT_NE(registry_.find_schema(id), nullptr);
+}
+
 TEST_F(BinaryFormatTest, FullCacheEvictsOnlyItsExcess) {
   constexpr std::uint32_t kSchemaCount = 17;
   for (std::uint32_t id = 1; id <= kSchemaCount; ++id) {

@@ -255,8 +255,10 @@ auto catch_library_error(const Function& function) {
 
 class ProtobufDecoder final : public SchemaDecoder {
  public:
-  explicit ProtobufDecoder(const RegisteredSchema& schema) : schema_(schema) {
-    for (const protobuf::Descriptor* type : schema_.get_own_types())
+  ProtobufDecoder(std::span<const RegisteredSchema::File> files,
+                  std::shared_ptr<const ProtobufSchema> references)
+      : schema_(std::make_shared<ProtobufSchema>(files, std::move(references))) {
+    for (const protobuf::Descriptor* type : schema_->get_own_types())
       prototypes_[type] = factory_.GetPrototype(type);
   }
 
@@ -264,7 +266,12 @@ class ProtobufDecoder final : public SchemaDecoder {
     return catch_library_error([&] { return parse_message(bytes, projection); });
   }
 
-  RecordTypes list_record_types() const override { return schema_.list_record_types(); }
+  RecordTypes list_record_types() const override { return schema_->list_record_types(); }
+
+  std::unique_ptr<SchemaDecoder> add_file(const RegisteredSchema::File& file) const override {
+    return catch_library_error(
+        [&] { return std::make_unique<ProtobufDecoder>(std::span(&file, 1), schema_); });
+  }
 
  private:
   Value parse_message(std::string_view bytes, const MessageProjection& projection) const {
@@ -280,7 +287,7 @@ class ProtobufDecoder final : public SchemaDecoder {
     protobuf::Message& message = *prototypes_.at(&type)->New(&arena);
     if (!message.ParseFromArray(bytes.data(), static_cast<int>(bytes.size())))
       throw_error(kInvalid, "the Protobuf data does not match the type {}", type.full_name());
-    return MessageReader(schema_).convert_message(message, projection);
+    return MessageReader(*schema_).convert_message(message, projection);
   }
 
   // Removes the indexes that select a message of the file and then its nested messages. They are
@@ -296,7 +303,7 @@ class ProtobufDecoder final : public SchemaDecoder {
     const int index_count = read_number();
     const protobuf::Descriptor* type = nullptr;
     for (int level = 0; level < std::max(index_count, 1); ++level) {
-      type = schema_.find_message_type(type, index_count == 0 ? 0 : read_number());
+      type = schema_->find_message_type(type, index_count == 0 ? 0 : read_number());
       if (index_count < 0 || type == nullptr)
         throw_error(kInvalid, "the message indexes select no type of the Protobuf schema");
     }
@@ -304,7 +311,7 @@ class ProtobufDecoder final : public SchemaDecoder {
     return *type;
   }
 
-  ProtobufSchema schema_;
+  std::shared_ptr<const ProtobufSchema> schema_;
   protobuf::DynamicMessageFactory factory_;
   absl::flat_hash_map<const protobuf::Descriptor*, const protobuf::Message*> prototypes_;
 };
@@ -314,7 +321,8 @@ class ProtobufDecoder final : public SchemaDecoder {
 std::unique_ptr<SchemaDecoder> create_protobuf_decoder(const RegisteredSchema& schema) {
   // The library would write a line to the standard error for each malformed message.
   [[maybe_unused]] static auto* const kPreviousHandler = protobuf::SetLogHandler(nullptr);
-  return catch_library_error([&] { return std::make_unique<ProtobufDecoder>(schema); });
+  return catch_library_error(
+      [&] { return std::make_unique<ProtobufDecoder>(schema.files, nullptr); });
 }
 
 }  // namespace epochgraph

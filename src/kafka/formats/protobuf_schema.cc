@@ -10,7 +10,6 @@
 
 #include <algorithm>
 #include <map>
-#include <span>
 
 #include "base/text.h"
 #include "kafka/formats/protobuf_known_files.h"
@@ -214,14 +213,21 @@ FileDescriptorProto reduce_file(const std::string& name, FileDescriptorProto fil
 
 }  // namespace
 
-ProtobufSchema::ProtobufSchema(const RegisteredSchema& registered) {
+ProtobufSchema::ProtobufSchema(std::span<const RegisteredSchema::File> files,
+                               std::shared_ptr<const ProtobufSchema> references)
+    : references_(std::move(references)),
+      pool_(references_ ? &references_->pool_ : nullptr),
+      message_type_count_(references_ ? references_->message_type_count_ : 0) {
   // Files that only define options are often not registered. Reading a field of an unknown type
   // fails.
   pool_.AllowUnknownDependencies();
-  for (const auto& [name, text] : std::span(registered.files).first(registered.files.size() - 1)) {
-    if (pool_.FindFileByName(name) == nullptr) build_file(name, text);
+  for (const auto& [name, text] : files) {
+    if (name.empty()) {
+      file_ = &build_file(kOwnFileName, text);
+    } else if (pool_.FindFileByName(name) == nullptr) {
+      build_file(name, text);
+    }
   }
-  file_ = &build_file(kOwnFileName, registered.files.back().text);
 }
 
 const protobuf::FileDescriptor& ProtobufSchema::build_file(const std::string& name,
@@ -269,7 +275,7 @@ void ProtobufSchema::add_traits(const DescriptorProto& source, const protobuf::D
 }
 
 RecordTypes ProtobufSchema::list_record_types() const {
-  RecordTypes types;
+  RecordTypes types = references_ ? references_->list_record_types() : RecordTypes();
   for (const auto& [field, traits] : traits_)
     types[field->containing_type()->full_name()].insert(field->name());
   return types;

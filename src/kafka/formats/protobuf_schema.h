@@ -7,6 +7,8 @@
 #include <absl/container/flat_hash_set.h>
 #include <google/protobuf/descriptor.h>
 
+#include <span>
+
 #include "kafka/formats/logical_types.h"
 #include "kafka/formats/schema_registry.h"
 
@@ -23,16 +25,18 @@ struct ProtobufFieldTraits {
 
 class ProtobufSchema {
  public:
-  // A file is the text of a .proto file, or a FileDescriptorProto in base64. Throws ErrorException
-  // with kUnskippableCode.
-  explicit ProtobufSchema(const RegisteredSchema& registered);
+  // A file is the text of a .proto file, or a FileDescriptorProto in base64. It may import those of
+  // `references`, which may be null. Throws ErrorException with kUnskippableCode.
+  ProtobufSchema(std::span<const RegisteredSchema::File> files,
+                 std::shared_ptr<const ProtobufSchema> references);
 
   // The message that a registry's serializer numbers `index` in `parent`, or in the schema's own
   // file if `parent` is null. Returns nullptr if there is none.
   const google::protobuf::Descriptor* find_message_type(const google::protobuf::Descriptor* parent,
                                                         int index) const;
   const ProtobufFieldTraits& get_traits(const google::protobuf::FieldDescriptor* field) const {
-    return traits_.at(field);
+    const auto entry = traits_.find(field);
+    return entry != traits_.end() ? entry->second : references_->get_traits(field);
   }
   // Those of the schema's own file, with the nested ones.
   const std::vector<const google::protobuf::Descriptor*>& get_own_types() const {
@@ -47,6 +51,7 @@ class ProtobufSchema {
   void add_traits(const google::protobuf::DescriptorProto& source,
                   const google::protobuf::Descriptor& type, bool is_proto3, bool is_text);
 
+  std::shared_ptr<const ProtobufSchema> references_;
   google::protobuf::DescriptorPool pool_;
   const google::protobuf::FileDescriptor* file_ = nullptr;
   absl::flat_hash_map<const google::protobuf::FieldDescriptor*, ProtobufFieldTraits> traits_;

@@ -17,6 +17,8 @@ class SchemaDecoder {
   virtual Value decode_message(std::string_view bytes,
                                const MessageProjection& projection) const = 0;
   virtual RecordTypes list_record_types() const = 0;
+  // Compiles a schema whose references are this one's files, and shares their types with it.
+  virtual std::unique_ptr<SchemaDecoder> add_file(const RegisteredSchema::File& file) const = 0;
 };
 
 std::unique_ptr<SchemaDecoder> create_avro_decoder(const RegisteredSchema& schema);

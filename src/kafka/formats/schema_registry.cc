@@ -2,8 +2,10 @@
 
 #include <absl/strings/ascii.h>
 
+#include <algorithm>
 #include <set>
 
+#include "base/codec.h"
 #include "base/text.h"
 #include "kafka/formats/schema_decoder.h"
 #include "kafka/formats/source_message.h"
@@ -17,6 +19,8 @@ constexpr std::size_t kMaxFileCount = 128;
 constexpr std::size_t kMaxDownloadBytes = std::size_t{4} << 20;
 constexpr std::size_t kMaxLoadedBytes = std::size_t{16} << 20;
 constexpr std::size_t kBytesPerSchema = 4096;
+// A schema shares the types of its references, but has its own Protobuf prototypes of them.
+constexpr std::size_t kReferenceChargeDivisor = 16;
 constexpr std::size_t kMaxEarlierVersionCount = 8;
 
 std::string encode_path_segment(std::string_view text) {
@@ -81,6 +85,7 @@ std::string SchemaRegistry::fetch_file(const std::string& path, std::string name
   if (simdjson::dom::array references; json["references"].get(references) == simdjson::SUCCESS) {
     for (const simdjson::dom::element reference : references) {
       std::string reference_name(get_field<std::string_view>(reference, "name"));
+      if (reference_name.empty()) throw_error(ErrorCode::kNotFound, "a reference has no name");
       if (!download.requested_names.insert(reference_name).second) continue;
       fetch_file(make_version_path(get_field<std::string_view>(reference, "subject"),
                                    get_field<std::int64_t>(reference, "version")),
@@ -92,19 +97,34 @@ std::string SchemaRegistry::fetch_file(const std::string& path, std::string name
   return std::string(json["schemaType"].get(type) == simdjson::SUCCESS ? type : "AVRO");
 }
 
+std::shared_ptr<const SchemaDecoder> SchemaRegistry::share_references(RegisteredSchema schema) {
+  schema.files.pop_back();
+  std::string key = encode_to_string(schema);
+  if (const auto entry = references_.find(key); entry != references_.end()) return entry->second;
+  std::shared_ptr<const SchemaDecoder> references = create_schema_decoder(schema);
+  byte_count_ += key.size() + kBytesPerSchema;
+  return references_[std::move(key)] = std::move(references);
+}
+
 CompiledSchema SchemaRegistry::fetch_schema(const std::string& path) {
   Download download;
   RegisteredSchema& schema = download.schema;
   schema.type = fetch_file(path, "", download);
+  std::shared_ptr<const SchemaDecoder> references;
   Result<std::shared_ptr<const SchemaDecoder>> decoder =
       catch_error([&]() -> std::shared_ptr<const SchemaDecoder> {
         if (schema.type != "AVRO" && schema.type != "PROTOBUF")
           throw_error(kUnskippableCode, "its type is {}", quote_text(schema.type));
-        return create_schema_decoder(schema);
+        if (schema.files.size() == 1) return create_schema_decoder(schema);
+        references = share_references(schema);
+        return references->add_file(schema.files.back());
       });
   if (!decoder && decoder.get_error().code != kUnskippableCode)
     throw ErrorException(decoder.get_error());
-  return {schema.type, std::move(decoder), download.byte_count + kBytesPerSchema};
+  const std::size_t own_bytes = schema.files.back().text.size();
+  const std::size_t reference_charge = (download.byte_count - own_bytes) / kReferenceChargeDivisor;
+  return {schema.type, std::move(decoder), own_bytes + reference_charge + kBytesPerSchema,
+          std::move(references)};
 }
 
 std::vector<std::string> SchemaRegistry::list_earlier_versions(std::uint32_t id) {
@@ -174,6 +194,13 @@ const CompiledSchema* SchemaRegistry::find_schema(std::uint32_t id) const {
 
 void SchemaRegistry::evict_schemas() {
   while (byte_count_ >= kMaxLoadedBytes) {
+    const auto unused = std::ranges::find_if(
+        references_, [](const auto& entry) { return entry.second.use_count() == 1; });
+    if (unused != references_.end()) {
+      byte_count_ -= unused->first.size() + kBytesPerSchema;
+      references_.erase(unused);
+      continue;
+    }
     byte_count_ -= schemas_.begin()->second.byte_count;
     schemas_.erase(schemas_.begin());
   }

@@ -48,6 +48,7 @@ struct CompiledSchema {
   std::string type;
   Result<std::shared_ptr<const SchemaDecoder>> decoder;
   std::size_t byte_count = 0;  // Its charge, which follows the size of its texts.
+  std::shared_ptr<const SchemaDecoder> references;  // Null if it has none.
 };
 
 class SchemaRegistry {
@@ -68,6 +69,8 @@ class SchemaRegistry {
 
   // Appends the schema at `path` as the file `name`, after its references. Returns its type.
   std::string fetch_file(const std::string& path, std::string name, Download& download);
+  // Compiles the files that precede the last of `schema`, unless another schema has the same.
+  std::shared_ptr<const SchemaDecoder> share_references(RegisteredSchema schema);
   CompiledSchema fetch_schema(const std::string& path);
   // The paths of the versions before schema `id`, in each of its subjects.
   std::vector<std::string> list_earlier_versions(std::uint32_t id);
@@ -76,6 +79,8 @@ class SchemaRegistry {
 
   RegistryClient client_;
   absl::flat_hash_map<std::uint32_t, CompiledSchema> schemas_;
+  // By their type, names and texts. The size of the key is the charge.
+  absl::flat_hash_map<std::string, std::shared_ptr<const SchemaDecoder>> references_;
   std::size_t byte_count_ = 0;
 };
 

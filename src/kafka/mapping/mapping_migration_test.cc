@@ -76,6 +76,9 @@ TEST_F(MappingMigrationTest, MessageThatLacksATestedFieldMustMatchAnEntry) {
        {"value.type IS NOT NULL AND value.type = 'a'", "value.note = 'a'", "value.kind = 'b'"})
     EXPECT_EQ(test_condition(condition, renamed), "skipped") << condition;
   EXPECT_EQ(test_condition("value.type = 'a'", {}), "skipped");
+  constexpr const char* kQuantifier = "any(item IN value WHERE item.a > 1)";
+  EXPECT_THAT(test_condition(kQuantifier, {{}, R"([{"b": 2}])"}), HasSubstr("no entry matches"));
+  EXPECT_EQ(test_condition(kQuantifier, {{}, R"([{"b": 2}, {"a": 1}])"}), "skipped");
   EXPECT_EQ(map_message(R"({"op":"noop","when":"value.type = 'a'"},{"op":"noop"})", renamed),
             R"({"op":"noop"})");
 }

@@ -149,7 +149,7 @@ class Translator {
     const bool is_strict = role != ExpressionRole::kCondition && requires_all_fields(root_);
     TranslatedExpression result{translate_value(root_, is_strict)};
     if (role == ExpressionRole::kCondition || role == ExpressionRole::kId) return result;
-    ignores_element_fields_ = role == ExpressionRole::kConditionPresence;
+    accepts_any_element_ = role == ExpressionRole::kConditionPresence;
     remaining_bytes_ = kMaxPresenceTestGrowth * (INT64_MAX - remaining_bytes_);
     Result<Syntax> test = catch_error([&] { return test_value_or_presence(root_); });
     if (!test) {
@@ -274,9 +274,8 @@ class Translator {
       if (root->operands.size() > 1)
         test = make_and(std::move(test), test_presence(root->operands[1]));
     }
-    if (ignores_element_fields_ && root->kind == SyntaxKind::kVariable &&
-        !is_message_variable(*root))
-      return test;
+    if (accepts_any_element_ && root->kind == SyntaxKind::kVariable && !is_message_variable(*root))
+      return make_and(std::move(test), test_any_element(path, root->name));
     if (!is_message_variable(*root)) test = make_and(std::move(test), test_presence(*root));
     Syntax has_path = translate_value(path);
     has_path.name = kHasFunction;
@@ -286,6 +285,24 @@ class Translator {
                          std::move(has_path));
     }
     return make_and(std::move(test), std::move(has_path));
+  }
+
+  // True if `path` exists for some value of its root, the local variable `name`.
+  Syntax test_any_element(const Syntax& path, const std::string& name) {
+    const Syntax* list =
+        std::ranges::find(locals_.rbegin(), locals_.rend(), name, &LocalVariable::name)->list;
+    // In this scope, `name` would shadow a variable that the list reads.
+    if (list == nullptr || contains_node(*list, [&](const Syntax& node) {
+          return node.kind == SyntaxKind::kVariable && node.name == name;
+        })) {
+      return make_true();
+    }
+    Syntax has_path = translate_value(path);
+    has_path.name = kHasFunction;
+    Syntax test =
+        make_node(SyntaxKind::kQuantifier, name, translate_value(*list), std::move(has_path));
+    test.quantifier = Quantifier::kAny;
+    return test;
   }
 
   // Applies the selection to the presence tests of the members.
@@ -317,7 +334,7 @@ class Translator {
 
   Syntax test_iteration(const Syntax& iteration) {
     const std::vector<Syntax>& operands = iteration.operands;
-    locals_.push_back({iteration.name, make_true()});
+    locals_.push_back({iteration.name, make_true(), operands.data()});
     Syntax element_test = test_presence(operands[1]);
     if (Syntax test = operands.size() > 2 ? test_presence(operands[2]) : make_true();
         !is_true(test)) {
@@ -460,13 +477,14 @@ class Translator {
   struct LocalVariable {
     std::string name;
     Syntax presence_test;
+    const Syntax* list = nullptr;  // Of a comprehension or a quantifier.
   };
 
   const Syntax& root_;
   const ExemptExpressions exempt_;
   const bool depends_on_all_members_;
   const bool has_iteration_;
-  bool ignores_element_fields_ = false;
+  bool accepts_any_element_ = false;
   std::vector<LocalVariable> locals_;  // The innermost is last.
   std::int64_t remaining_bytes_ = INT64_MAX;
 };

@@ -7,7 +7,7 @@
 
 namespace epochgraph {
 
-// kConditionPresence is as kProperty, but the field of a list's element never counts as absent.
+// kConditionPresence is as kProperty, but a field that some element of its list has is present.
 enum class ExpressionRole : std::uint8_t { kCondition, kId, kProperty, kConditionPresence };
 
 struct TranslatedExpression {
