@@ -6,6 +6,7 @@
 #include "cli/commands.h"
 #include "cli/import_options.h"
 #include "model/schema_json.h"
+#include "tools/command_client.h"
 #include "tools/event_sender.h"
 #include "tools/export/export_manifest.h"
 #include "tools/import/bulk_import.h"
@@ -201,6 +202,7 @@ void import_files(const ImportOptions& options) {
   }
   const ImportInput input = resolve_input(options);
   ApiClient client(options.client);
+  const Epoch schema_epoch = input.manifest ? fetch_command_epoch(client, retry_duration) : Epoch();
   Schema schema = get_or_throw(parse_schema_json(fetch_schema_json(client, retry_duration)));
   const bool adopts_schema = input.manifest && schema.labels.empty();
   if (adopts_schema) schema = get_or_throw(parse_schema_json(input.manifest->schema_json));
@@ -211,8 +213,8 @@ void import_files(const ImportOptions& options) {
                 options.export_directory, row_count, input.manifest->count_rows());
   }
   if (adopts_schema && !options.is_dry_run) {
-    get_or_throw(client.send_with_retries({"PUT", "/v1/schema", input.manifest->schema_json},
-                                          retry_duration));
+    get_or_throw(send_command(client, {"PUT", "/v1/schema", input.manifest->schema_json},
+                              retry_duration, schema_epoch));
   }
   if (options.is_dry_run || (row_count == 0 && !options.is_sharded())) {
     fmt::print("Validated {} rows; nothing was loaded.\n", row_count);

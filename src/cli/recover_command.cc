@@ -21,6 +21,7 @@
 #include "storage/reads/partition_exporter.h"
 #include "tools/backup/backup_directory.h"
 #include "tools/backup/backup_files.h"
+#include "tools/command_client.h"
 #include "tools/event_sender.h"
 #include "tools/progress_bar.h"
 #include "tools/recovery/recovery_plan.h"
@@ -318,9 +319,10 @@ void confirm_positions(const ConfirmOptions& options) {
   for (const auto& [name, seq] : parse_positions(options.positions))
     writer.write_key(name).write_unsigned(seq);
   writer.end_object().write_key("complete").write_bool(options.are_positions_complete).end_object();
-  fmt::print("{}\n", get_or_throw(ApiClient(options.client)
-                                      .send_with_retries({"POST", "/v1/recovery/positions", body},
-                                                         options.retry_seconds * 1s)));
+  ApiClient client(options.client);
+  fmt::print("{}\n",
+             get_or_throw(send_command_until_ordered(
+                 client, {"POST", "/v1/recovery/positions", body}, options.retry_seconds * 1s)));
 }
 
 void add_position_options(CLI::App& command, auto& options) {

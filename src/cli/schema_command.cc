@@ -2,7 +2,7 @@
 #include "cli/commands.h"
 #include "cli/text_table.h"
 #include "io/input_file.h"
-#include "tools/api_client.h"
+#include "tools/command_client.h"
 
 namespace epochgraph {
 namespace {
@@ -22,8 +22,9 @@ void run_schema_command(const SchemaOptions& options) {
   const char* target = options.allows_data_loss ? "/v1/schema?allow_data_loss=true"
                        : options.allows_removal ? "/v1/schema?allow_removal=true"
                                                 : "/v1/schema";
-  const ApiRequest request{options.path.empty() ? "GET" : "PUT", target, schema};
-  print_json(get_or_throw(client.send_with_retries(request, kRetryDuration)));
+  print_json(get_or_throw(options.path.empty()
+                              ? client.send_with_retries({"GET", target}, kRetryDuration)
+                              : send_command(client, {"PUT", target, schema}, kRetryDuration)));
 }
 
 }  // namespace

@@ -7,7 +7,7 @@
 #include "cli/commands.h"
 #include "cli/text_table.h"
 #include "io/input_file.h"
-#include "tools/api_client.h"
+#include "tools/command_client.h"
 #include "tools/json_document.h"
 
 namespace epochgraph {
@@ -33,16 +33,17 @@ std::string get_target(const QuerySetOptions& options) {
          (options.name.empty() ? "" : "/" + encode_percent_escapes(options.name));
 }
 
-// A change is not repeated: a delayed copy could overwrite a later change.
-void run_put_command(const QuerySetOptions& options) {
-  const std::string body = read_text_file(options.path);
+void send_change(const QuerySetOptions& options, std::string_view method, std::string_view body) {
+  ApiClient client(options.client);
   print_json(
-      get_or_throw(ApiClient(options.client).send_request({"PUT", get_target(options), body})));
+      get_or_throw(send_command(client, {method, get_target(options), body}, kRetryDuration)));
 }
 
-void run_delete_command(const QuerySetOptions& options) {
-  print_json(get_or_throw(ApiClient(options.client).send_request({"DELETE", get_target(options)})));
+void run_put_command(const QuerySetOptions& options) {
+  send_change(options, "PUT", read_text_file(options.path));
 }
+
+void run_delete_command(const QuerySetOptions& options) { send_change(options, "DELETE", ""); }
 
 void run_show_command(const QuerySetOptions& options) {
   print_json(get_or_throw(
@@ -74,9 +75,11 @@ void print_statistics_table(simdjson::dom::array queries) {
 }
 
 void run_statistics_command(const StatisticsOptions& options) {
-  const std::string body = get_or_throw(
-      ApiClient(options.client)
-          .send_with_failover({options.resets ? "DELETE" : "GET", "/v1/query-statistics"}));
+  ApiClient client(options.client);
+  const ApiRequest request{options.resets ? "DELETE" : "GET", "/v1/query-statistics"};
+  const std::string body =
+      get_or_throw(options.resets ? send_command_until_ordered(client, request, kRetryDuration)
+                                  : client.send_with_failover(request));
   const JsonDocument reply(body);
   if (options.prints_json) {
     print_json(body);

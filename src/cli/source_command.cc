@@ -1,5 +1,4 @@
 // `source`: manages Kafka sources, previews mappings, skips messages and reads quarantines.
-#include <random>
 #include <sstream>
 
 #include "base/json_writer.h"
@@ -9,6 +8,7 @@
 #include "model/json_fields.h"
 #include "tools/api_client.h"
 #include "tools/backup/backup_snapshot.h"
+#include "tools/command_client.h"
 #include "tools/json_document.h"
 
 namespace epochgraph {
@@ -35,16 +35,11 @@ void print_response(const SourceOptions& options, const ApiRequest& request) {
   print_json(get_or_throw(client.send_with_retries(request, kRetryDuration)));
 }
 
-// A gateway that has not answered may still execute its copy of `request`, at any later time.
-void send_change(const SourceOptions& options, ApiRequest request) {
+void send_change(const SourceOptions& options, const ApiRequest& request) {
   ApiClient client(options.client);
-  const Epoch committed_epoch = fetch_restore_status(client, kRetryDuration).epoch;
-  check_cluster_is_supported(client, kRetryDuration, committed_epoch);
-  std::random_device device;
-  request.target +=
-      fmt::format("?command_id={}&command_epoch={}",
-                  std::uniform_int_distribution<std::uint64_t>(1)(device), committed_epoch);
-  print_json(get_or_throw(client.send_with_retries(request, kRetryDuration)));
+  const Epoch epoch = fetch_command_epoch(client, kRetryDuration);
+  check_cluster_is_supported(client, kRetryDuration, epoch);
+  print_json(get_or_throw(send_command(client, request, kRetryDuration, epoch)));
 }
 
 void run_put_command(const SourceOptions& options) {

@@ -1,5 +1,6 @@
 #include "gateway/gateway.h"
 
+#include "gateway/commands/command_runner.h"
 #include "gateway/deadline.h"
 #include "gateway/ingest/ingester.h"
 #include "gateway/ingest/stream_state_reader.h"
@@ -33,7 +34,8 @@ struct Gateway::Components {
   StreamStateReader stream_state_reader{context, follower};
   ViewWaiters waiters{context.loop, view};
   LeaderSubmitter submitter{context, follower};
-  LoadCoordinator loads{context, settings, view, waiters, submitter};
+  CommandRunner commands{context.loop, follower, waiters, submitter};
+  LoadCoordinator loads{context, settings, view, waiters, submitter, commands};
   Ingester ingester{context.loop, settings,   follower, waiters,
                     submitter,    dispatcher, metrics,  context.memory};
   RequestEventSubmitter event_submitter{context.loop, settings,   view,
@@ -113,43 +115,17 @@ void Gateway::collect_metrics(MetricSamples& samples) const {
                      parts.submitter.get_resend_count());
 }
 
-void Gateway::put_schema(ExtendSchema command, Duration timeout,
-                         absl::AnyInvocable<void(Result<Epoch>)> callback) {
-  if (!command.needs_fourth_version())
-    return submit_command(std::move(command), timeout, std::move(callback));
-  const MonotonicTime end_time = get_loop().get_time() + timeout;
-  fetch_catalog(
-      timeout, [this, end_time, command = std::move(command),
-                callback = std::move(callback)](const Result<CatalogPtr>& catalog) mutable {
-        if (!catalog) return callback(catalog.get_error());
-        // The leader may be unable to decode the command, and accepts only additions.
-        if ((*catalog)->cluster_version < kFourthClusterVersion) {
-          const Result<Catalog> changed = apply_schema(**catalog, command.schema, command.consent);
-          if (!changed) return callback(changed.get_error());
-          command = {changed->schema};
-        }
-        submit_command(std::move(command), std::max(end_time - get_loop().get_time(), Duration()),
-                       std::move(callback));
-      });
-}
+CommandRunner& Gateway::get_commands() { return components_->commands; }
 
 void Gateway::submit_command(Command command, Duration timeout,
                              absl::AnyInvocable<void(Result<Epoch>)> callback) {
   const MonotonicTime deadline = components_->compute_deadline(timeout);
-  // Such a change may be what ends a stall of closing, so it cannot wait for that.
-  const bool changes_members = std::holds_alternative<AddServer>(command) ||
-                               std::holds_alternative<DrainServer>(command) ||
-                               std::holds_alternative<RemoveServer>(command) ||
-                               std::holds_alternative<RebalanceReplicas>(command);
-  const auto wait =
-      changes_members ? &ViewWaiters::wait_until_saved_or_stalled : &ViewWaiters::wait_until_saved;
   components_->submitter.submit_command(
       std::move(command), deadline,
-      [this, deadline, wait,
-       callback = std::move(callback)](Result<Acceptance> acceptance) mutable {
+      [this, deadline, callback = std::move(callback)](Result<Acceptance> acceptance) mutable {
         if (!acceptance) return callback(acceptance.get_error());
         const Epoch epoch = acceptance->epoch;
-        (components_->waiters.*wait)(
+        components_->waiters.wait_until_saved(
             epoch, deadline, [epoch, callback = std::move(callback)](const Status& status) mutable {
               status ? callback(epoch) : callback(status.get_error());
             });

@@ -26,6 +26,7 @@
 namespace epochgraph {
 
 class ClusterFollower;
+class CommandRunner;
 class EpochTimeline;
 class LeaderSubmitter;
 class LoadCoordinator;
@@ -42,10 +43,10 @@ class Gateway {
   // Appends this gateway's own metrics.
   void collect_metrics(MetricSamples& samples) const;
 
-  // Reports the closed epoch from which the schema holds.
-  void put_schema(ExtendSchema command, Duration timeout,
-                  absl::AnyInvocable<void(Result<Epoch>)> callback);
-  // Reports the closed epoch from which the command holds. It must be idempotent.
+  // Runs every command that a client has sent.
+  CommandRunner& get_commands();
+  // For a step whose late copy the leader refuses by its contents. Reports the closed epoch from
+  // which the command holds.
   void submit_command(Command command, Duration timeout,
                       absl::AnyInvocable<void(Result<Epoch>)> callback);
   // The catalog includes every change that any gateway acknowledged before the call.

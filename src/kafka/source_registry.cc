@@ -1,6 +1,7 @@
 #include "kafka/source_registry.h"
 
 #include "base/text.h"
+#include "gateway/commands/command_runner.h"
 #include "gateway/view/restore_state.h"
 #include "kafka/client/kafka_client.h"
 #include "kafka/mapping/message_mapper.h"
@@ -15,7 +16,6 @@ using Updates = std::vector<MetadataUpdate>;
 constexpr std::size_t kMaxConcurrentLookups = 16;
 // Each request is also a bound on how long a stopping node waits for the lookup.
 constexpr Duration kMaxLookupRequestTimeout = 2s;
-constexpr Duration kConflictRetryDelay = 20ms;
 
 // A repeated PUT with "latest" must not skip the messages since the first one.
 bool has_same_start(const SourceDefinition& current, const SourceDefinition& requested) {
@@ -172,11 +172,11 @@ Duration SourceRegistry::get_remaining_time(const Change& change) const {
 }
 
 void SourceRegistry::put_source(std::string name, SourceDefinition definition,
-                                CommandIdentity command, Duration timeout, Callback callback) {
-  auto change = std::make_shared<Change>(
-      Change{std::move(name), command, context_.loop.get_time() + timeout, std::move(callback)});
-  context_.gateway.fetch_catalog(timeout, [this, change, definition = std::move(definition)](
-                                              const Result<CatalogPtr>& catalog) mutable {
+                                const ClientCommand& client, Callback callback) {
+  auto change = std::make_shared<Change>(Change{
+      std::move(name), client, context_.loop.get_time() + client.timeout, std::move(callback)});
+  context_.gateway.fetch_catalog(client.timeout, [this, change, definition = std::move(definition)](
+                                                     const Result<CatalogPtr>& catalog) mutable {
     if (!catalog) return change->callback(catalog.get_error());
     if (const Status status = validate_rules(definition.rules, **catalog); !status)
       return change->callback(status.get_error());
@@ -309,24 +309,22 @@ Result<Updates> SourceRegistry::build_put_updates(const std::string& name,
   return updates;
 }
 
-void SourceRegistry::delete_source(std::string name, CommandIdentity command, Duration timeout,
+void SourceRegistry::delete_source(std::string name, const ClientCommand& client,
                                    Callback callback) {
-  // A repetition may find the source removed by the first attempt.
-  UpdateBuilder build_updates = [this, name, is_repetition = false]() mutable -> Result<Updates> {
-    if (!std::exchange(is_repetition, true))
-      RETURN_IF_ERROR(read_source(context_.get_timeline(), name));
+  UpdateBuilder build_updates = [this, name]() -> Result<Updates> {
+    RETURN_IF_ERROR(read_source(context_.get_timeline(), name));
     return Updates{{make_definition_key(name)},
                    {make_lease_key(name)},
                    {make_progress_key(name)},
                    {make_watermark_key(name)}};
   };
-  apply_change(
-      std::make_shared<Change>(Change{std::move(name), command, context_.loop.get_time() + timeout,
-                                      std::move(callback), std::move(build_updates)}));
+  apply_change(std::make_shared<Change>(Change{std::move(name), client,
+                                               context_.loop.get_time() + client.timeout,
+                                               std::move(callback), std::move(build_updates)}));
 }
 
 void SourceRegistry::skip_message(std::string name, MessagePosition position,
-                                  CommandIdentity command, Duration timeout, Callback callback) {
+                                  const ClientCommand& client, Callback callback) {
   UpdateBuilder build_updates = [this, name, position]() -> Result<Updates> {
     const EpochTimeline& timeline = context_.get_timeline();
     Result<SourceState> source = read_source(timeline, name);
@@ -354,18 +352,15 @@ void SourceRegistry::skip_message(std::string name, MessagePosition position,
     return updates;
   };
   const Result<SourceState> source = read_source(context_.get_timeline(), name);
-  const auto change =
-      std::make_shared<Change>(Change{std::move(name), command, context_.loop.get_time() + timeout,
-                                      std::move(callback), std::move(build_updates)});
+  const auto change = std::make_shared<Change>(
+      Change{std::move(name), client, context_.loop.get_time() + client.timeout,
+             std::move(callback), std::move(build_updates)});
   // The command is conditional on the halted lease, so only a refusal needs the newest state.
-  if (source && find_halted_message(source->lease.halt_cause) == position) {
-    if (Result<UpdateMetadata> update = build_command(*change))
-      return submit_change(change, *std::move(update));
-  }
+  change->is_optimistic = source && find_halted_message(source->lease.halt_cause) == position;
   apply_change(change);
 }
 
-void SourceRegistry::clear_quarantine(std::string name, CommandIdentity command, Duration timeout,
+void SourceRegistry::clear_quarantine(std::string name, const ClientCommand& client,
                                       Callback callback) {
   UpdateBuilder build_updates = [this, name]() -> Result<Updates> {
     const EpochTimeline& timeline = context_.get_timeline();
@@ -379,53 +374,35 @@ void SourceRegistry::clear_quarantine(std::string name, CommandIdentity command,
     }
     return updates;
   };
-  apply_change(
-      std::make_shared<Change>(Change{std::move(name), command, context_.loop.get_time() + timeout,
-                                      std::move(callback), std::move(build_updates)}));
+  apply_change(std::make_shared<Change>(Change{std::move(name), client,
+                                               context_.loop.get_time() + client.timeout,
+                                               std::move(callback), std::move(build_updates)}));
 }
 
 Result<UpdateMetadata> SourceRegistry::build_command(Change& change) const {
   const EpochTimeline& timeline = context_.get_timeline();
   RETURN_IF_ERROR(check_restore_is_complete(timeline));
-  MetadataCondition last_command{make_command_key(change.name)};
-  last_command.value = timeline.get_metadata().find_value(last_command.key);
-  if (change.command.id != 0 && last_command.value) {
-    const auto last = decode_source_record<CommandIdentity>(*last_command.value);
-    RETURN_IF_ERROR(last);
-    if (last->id == change.command.id)
-      return UpdateMetadata{{{last_command.key, last_command.value}}, last_command};
-    if (last->epoch >= change.command.epoch) {
-      return make_error(ErrorCode::kInvalidRequest,
-                        "another command has changed source {} since this one started, at epoch {}",
-                        quote_text(change.name), change.command.epoch);
-    }
-  }
   Result<Updates> updates = change.build_updates();
   RETURN_IF_ERROR(updates);
-  updates->push_back({last_command.key, encode_source_record(CommandIdentity{
-                                            change.command.id, timeline.get_newest_epoch()})});
-  // A lease may be absent again after a PUT and a DELETE.
-  const MetadataCondition lease = make_lease_condition(timeline, change.name);
-  return UpdateMetadata{*std::move(updates), lease.value ? lease : last_command};
+  UpdateMetadata command{*std::move(updates)};
+  // An absent lease is no condition, since it may be absent again after a PUT and a DELETE.
+  if (MetadataCondition lease = make_lease_condition(timeline, change.name); lease.value)
+    command.condition = std::move(lease);
+  return command;
 }
 
 void SourceRegistry::apply_change(const std::shared_ptr<Change>& change) {
-  context_.gateway.fetch_catalog(get_remaining_time(*change),
-                                 [this, change](const Result<CatalogPtr>& catalog) {
-                                   if (!catalog) return change->callback(catalog.get_error());
-                                   Result<UpdateMetadata> command = build_command(*change);
-                                   if (!command) return change->callback(command.get_error());
-                                   submit_change(change, *std::move(command));
-                                 });
-}
-
-void SourceRegistry::submit_change(const std::shared_ptr<Change>& change, UpdateMetadata command) {
-  context_.gateway.submit_command(
-      std::move(command), get_remaining_time(*change), [this, change](Result<Epoch> epoch) {
-        if (epoch || epoch.get_error().code != ErrorCode::kSequenceConflict)
-          return change->callback(std::move(epoch));
-        context_.loop.start_timer(kConflictRetryDelay, [this, change] { apply_change(change); });
-      });
+  change->client.timeout = get_remaining_time(*change);
+  context_.gateway.get_commands().run_command(
+      {.subject = std::string(kSourceSubjectPrefix) + change->name,
+       .client = change->client,
+       .prepare_command = [this, change]() -> Result<PreparedCommand> {
+         Result<UpdateMetadata> command = build_command(*change);
+         RETURN_IF_ERROR(command);
+         return PreparedCommand{*std::move(command)};
+       },
+       .is_optimistic = change->is_optimistic},
+      std::move(change->callback));
 }
 
 }  // namespace epochgraph

@@ -8,6 +8,7 @@
 #include <string>
 #include <vector>
 
+#include "gateway/commands/client_command.h"
 #include "kafka/source_consumer.h"
 
 namespace epochgraph {
@@ -18,19 +19,15 @@ class SourceRegistry {
 
   explicit SourceRegistry(const SourceContext& context) : context_(context) {}
 
-  // Of the requests with one `command` id, only the first has an effect, and none after a later
-  // command for the source.
   // Also resumes a halted source. This gateway becomes the consumer.
-  void put_source(std::string name, SourceDefinition definition, CommandIdentity command,
-                  Duration timeout, Callback callback);
+  void put_source(std::string name, SourceDefinition definition, const ClientCommand& client,
+                  Callback callback);
   // Keeps the source's positions and its quarantine.
-  void delete_source(std::string name, CommandIdentity command, Duration timeout,
-                     Callback callback);
+  void delete_source(std::string name, const ClientCommand& client, Callback callback);
   // Fails unless the source is halted at the message at `position`.
-  void skip_message(std::string name, MessagePosition position, CommandIdentity command,
-                    Duration timeout, Callback callback);
-  void clear_quarantine(std::string name, CommandIdentity command, Duration timeout,
-                        Callback callback);
+  void skip_message(std::string name, MessagePosition position, const ClientCommand& client,
+                    Callback callback);
+  void clear_quarantine(std::string name, const ClientCommand& client, Callback callback);
   void join_threads() { lookup_threads_.join_threads(); }
 
  private:
@@ -38,10 +35,11 @@ class SourceRegistry {
   using UpdateBuilder = absl::AnyInvocable<Result<std::vector<MetadataUpdate>>()>;
   struct Change {
     std::string name;
-    CommandIdentity command;
+    ClientCommand client;
     MonotonicTime deadline;
     Callback callback;
     UpdateBuilder build_updates;
+    bool is_optimistic = false;  // See CommandRequest.
   };
   // The state of the brokers at a PUT.
   struct TopicLookup {
@@ -62,7 +60,6 @@ class SourceRegistry {
   Result<UpdateMetadata> build_command(Change& change) const;
   // Repeats while the source's lease changes concurrently.
   void apply_change(const std::shared_ptr<Change>& change);
-  void submit_change(const std::shared_ptr<Change>& change, UpdateMetadata command);
   Duration get_remaining_time(const Change& change) const;
 
   const SourceContext& context_;

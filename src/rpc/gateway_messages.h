@@ -31,6 +31,7 @@
 #include "model/catalog.h"
 #include "model/event_hash.h"
 #include "model/suppression_lookup.h"
+#include "rpc/command_condition.h"
 #include "rpc/ingest_priority.h"
 #include "rpc/load_command.h"
 #include "rpc/log_messages.h"
@@ -171,6 +172,11 @@ struct SubmitCommand {
   static constexpr MessageType kType = MessageType::kSubmitCommand;
   std::uint64_t request_id = 0;
   Command command;
+  std::optional<CommandCondition> condition;
+
+  // Without a condition, the encoding is that of cluster version 4.
+  void encode(ByteWriter& writer) const;
+  void decode(ByteReader& reader);
 };
 
 enum class SubmitOutcome : std::uint8_t {

@@ -30,6 +30,11 @@ inline Status check_version_supports_loads(const Catalog& catalog) {
 }
 
 struct BeginLoad {
+  bool is_resumption_of(const std::optional<format::StoredLoad>& load) const {
+    return load && load->stream == stream &&
+           (load->share_count == share_count || load->is_committed());
+  }
+
   std::string stream;
   std::uint32_t share_count = 0;
   std::optional<std::string> schema_json;  // Of a restore's backup; replaces the cluster's.

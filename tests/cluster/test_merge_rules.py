@@ -158,7 +158,5 @@ def test_invalid_event_is_refused(shared_client, event, expected_text):
 def test_invalid_rule_is_refused(shared_client, rules, expected_text):
     schema = copy.deepcopy(SCHEMA)
     schema["nodes"]["Card"]["merge"].update(rules)
-    error = shared_client.send_request("PUT", "/v1/schema?allow_data_loss=true", schema).body[
-        "error"
-    ]
+    error = shared_client.send_lossy_schema(schema).body["error"]
     assert error["code"] == "INVALID_SCHEMA" and expected_text in error["message"]

@@ -37,7 +37,7 @@ def schema() -> dict:
 
 
 def force_schema(client, schema: dict) -> int:
-    reply = client.send_request("PUT", "/v1/schema?allow_data_loss=true", schema)
+    reply = client.send_lossy_schema(schema)
     return reply.get_success_body()["epoch"]
 
 

@@ -93,6 +93,14 @@ class Client:
     def put_schema(self, schema: dict) -> int:
         return self.send_request("PUT", "/v1/schema", schema).get_success_body()["epoch"]
 
+    def send_lossy_schema(self, schema: dict) -> Reply:
+        """Consents to a loss of data. A gateway of release 0.3.0 or earlier takes no epoch."""
+        reply = self.send_request("GET", "/v1/epoch")
+        condition = f"&command_epoch={reply.body['epoch']}" if reply.status == 200 else ""
+        if reply.status not in (200, 404):
+            return reply
+        return self.send_request("PUT", f"/v1/schema?allow_data_loss=true{condition}", schema)
+
     def get_status(self) -> dict:
         return self.send_request("GET", "/v1/status").get_success_body()
 

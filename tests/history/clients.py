@@ -4,7 +4,9 @@ import itertools
 import json
 import random
 import sys
+import secrets
 import time
+import urllib.parse
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 from typing import Optional
@@ -34,6 +36,18 @@ class RecordedClient:
         gateway = self.generator.choice(self.recorder.load_config()["gateways"])
         connections = self.connection_sets[set_index]
         return connections.setdefault(gateway["id"], Connection(self.recorder, gateway))
+
+    def send_command(self, path: str, body: dict, identity: dict) -> dict:
+        """Sends one copy of a PUT. `identity` starts empty, and is shared by all its copies."""
+        connection = self.choose_connection()
+        record = connection.send_request({"kind": "epoch"}, "GET", "/v1/epoch")
+        if record["status"] == 200:
+            identity.setdefault("command_epoch", record["reply"]["epoch"])
+            identity.setdefault("command_id", secrets.randbits(63) + 1)
+            path += ("&" if "?" in path else "?") + urllib.parse.urlencode(identity)
+        elif record["status"] != 404:  # A gateway of release 0.3.0 or earlier lacks the route.
+            return record
+        return connection.send_request({"kind": "schema"}, "PUT", path, json.dumps(body))
 
     def choose_refused_token(self, wrong_role: str) -> dict:
         """Returns the fields of a record whose request must fail for its token."""
@@ -137,12 +151,10 @@ class RecordedClient:
         """
         steps = schema_changes.StepGenerator(self.generator)
         for version in itertools.count(1):
-            schema = workload.build_schema(version)
+            schema, identity = workload.build_schema(version), {}
             self.complete_step(
                 steps.change_schema(schema),
-                lambda: self.choose_connection().send_request(
-                    {"kind": "schema"}, "PUT", "/v1/schema?allow_data_loss=true", json.dumps(schema)
-                ),
+                lambda: self.send_command("/v1/schema?allow_data_loss=true", schema, identity),
             )
             label, first = f"Added{version}", len(self.events) + 1
             events = [steps.generate_event() for _ in range(40)]

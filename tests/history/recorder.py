@@ -19,7 +19,7 @@ SO_TIMESTAMPNS = 35
 TIMESPEC = struct.Struct("ll")
 CONFIG_CACHE_S = 0.1
 REQUIRED_ROLES = {"read": "read", "ingest": "ingest", "position": "read", "schema": "admin"}
-REQUIRED_ROLES |= dict.fromkeys(["schema_read", "load_read", "restored_read"], "read")
+REQUIRED_ROLES |= dict.fromkeys(["epoch", "schema_read", "load_read", "restored_read"], "read")
 
 
 class Recorder:

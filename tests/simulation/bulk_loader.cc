@@ -32,7 +32,7 @@ std::vector<Event> BulkLoader::generate_upserts() {
 
 void BulkLoader::add_begin_step(std::uint32_t share_count) {
   steps_.emplace_back([share_count](LoadCoordinator& loads, const auto& callback) {
-    loads.begin_load({get_load_stream(), share_count}, kRequestTimeout,
+    loads.begin_load({get_load_stream(), share_count}, {kRequestTimeout},
                      make_success_callback(callback));
   });
 }
@@ -62,7 +62,7 @@ std::vector<LoadShare> BulkLoader::add_run_steps(std::span<const Event> events,
                   [=](LoadCoordinator& loads, const auto& callback) {
                     auto body = std::make_unique<std::string>(records);
                     const LoadRun run{get_load_stream(), number, checksum, *body};
-                    loads.send_run(run, std::move(body), kRequestTimeout,
+                    loads.send_run(run, std::move(body), {kRequestTimeout},
                                    make_success_callback(callback));
                   });
   }
@@ -72,12 +72,12 @@ std::vector<LoadShare> BulkLoader::add_run_steps(std::span<const Event> events,
 void BulkLoader::add_final_steps(std::span<const LoadShare> shares) {
   for (const LoadShare& share : shares) {
     steps_.emplace_back([share](LoadCoordinator& loads, const auto& callback) {
-      loads.finish_share(share, kRequestTimeout, make_success_callback(callback));
+      loads.finish_share(share, {kRequestTimeout}, make_success_callback(callback));
     });
   }
   steps_.emplace_back([this, row_count = history_.get_generated_seq(0)](LoadCoordinator& loads,
                                                                         const auto& callback) {
-    loads.commit_load({get_load_stream()}, kRequestTimeout, [=, this](Result<LoadStatus> status) {
+    loads.commit_load({get_load_stream()}, {kRequestTimeout}, [=, this](Result<LoadStatus> status) {
       if (!status) return callback(status.get_error());
       if (status->phase != LoadPhase::kCommitted) return callback(false);
       StreamProgress progress;
@@ -96,7 +96,7 @@ bool BulkLoader::start_load(Duration timeout) {
     add_begin_step(share_count);
     add_run_steps(generate_upserts(), share_count);
     steps_.emplace_back([](LoadCoordinator& loads, const auto& callback) {
-      loads.abort_load(false, kRequestTimeout, make_success_callback(callback));
+      loads.abort_load(false, {kRequestTimeout}, make_success_callback(callback));
     });
   }
   const std::vector<Event> events = generate_upserts();

@@ -62,8 +62,8 @@ class CheckoutSimulation : public testing::TestWithParam<std::uint64_t> {
 
   void put_schema() {
     cluster.call_gateway(draw_gateway(), [this](Gateway& gateway) {
-      gateway.put_schema({get_or_throw(parse_schema_json(kSchemaJson))}, 1s,
-                         [this](const Result<Epoch>& epoch) { has_schema |= epoch.is_ok(); });
+      gateway.submit_command(ExtendSchema{get_or_throw(parse_schema_json(kSchemaJson))}, 1s,
+                             [this](const Result<Epoch>& epoch) { has_schema |= epoch.is_ok(); });
     });
   }
 
@@ -71,7 +71,7 @@ class CheckoutSimulation : public testing::TestWithParam<std::uint64_t> {
   // overwrite a later one.
   void replace_query_set(std::int64_t version) {
     cluster.call_gateway(draw_gateway(), [this, version](Gateway& gateway) {
-      put_query_set(gateway, "checkout", make_query_set(version), 2s,
+      put_query_set(gateway, "checkout", make_query_set(version), {2s},
                     [this, version](const Result<Epoch>& epoch) {
                       if (!epoch) return;
                       version_by_epoch[*epoch] = version;

@@ -102,8 +102,8 @@ class ClockConditionSimulation : public testing::TestWithParam<std::uint64_t> {
 
   void put_schema(std::int64_t ttl_ms) {
     cluster.call_gateway(random.draw_element(gateways), [=, this](Gateway& gateway) {
-      gateway.put_schema(make_schema_command(has_ttl() ? ttl_ms : 0), 1s,
-                         [this](const Result<Epoch>& epoch) { has_schema |= epoch.is_ok(); });
+      gateway.submit_command(make_schema_command(has_ttl() ? ttl_ms : 0), 1s,
+                             [this](const Result<Epoch>& epoch) { has_schema |= epoch.is_ok(); });
     });
   }
 

@@ -51,6 +51,8 @@ class GatewayApis::GatewayRole {
     add_source_routes(api_.get_router(), sources_);
   }
 
+  const std::vector<Route>& get_routes() { return api_.get_router().get_routes(); }
+
   HttpSession& get_session(std::uint64_t connection_id) {
     std::shared_ptr<HttpSession>& session = sessions_[connection_id];
     if (!session) session = api_.create_session();
@@ -147,6 +149,10 @@ ClientOptions GatewayApis::make_client_options() {
     options.urls.push_back(fmt::format("http://n{}:7474", id));
   std::swap(options.urls[0], simulator_.random.draw_element(options.urls));
   return options;
+}
+
+const std::vector<Route>& GatewayApis::get_routes() const {
+  return roles_.begin()->second->get_routes();
 }
 
 void GatewayApis::start_faults() {

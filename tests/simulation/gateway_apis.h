@@ -2,6 +2,7 @@
 // production code of the command-line tools against them. Only HTTP's framing is left out.
 #pragma once
 
+#include "api/http/router.h"
 #include "simulator/simulated_threads.h"
 #include "tests/simulation/kafka/simulated_topic.h"
 #include "tests/simulation/simulated_cluster.h"
@@ -37,6 +38,8 @@ class GatewayApis {
   // Applies to the running gateways, and to each later process.
   void install_apis();
   ClientOptions make_client_options();
+  // Of a running gateway.
+  const std::vector<Route>& get_routes() const;
   // Delays requests and responses, and breaks some connections while a request is in flight.
   void start_faults();
   void stop_faults() { connection_faults_ = {}; }

@@ -113,7 +113,7 @@ class SchemaScenario {
     };
     if (step_schema_) {
       call_random_gateway([schema = *step_schema_, handle_reply](Gateway& gateway) {
-        gateway.put_schema({schema, SchemaConsent::kDataLoss}, 1s, handle_reply);
+        gateway.submit_command(ExtendSchema{schema, SchemaConsent::kDataLoss}, 1s, handle_reply);
       });
     } else {
       send_lines(kItemStream, streams_[kItemStream].lines.size() - 1, handle_reply);

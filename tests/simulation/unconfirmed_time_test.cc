@@ -281,7 +281,7 @@ TEST_F(UnconfirmedTimeTest, LongerTtlWaitsForTheConfirmation) {
     Schema schema = *parse_schema_json(
         absl::StrReplaceAll(std::string(kSchema), {{"PT30M", std::string(duration)}}));
     return wait_for_result<Result<Epoch>>([&](auto callback) {
-      get_gateway().put_schema({schema, SchemaConsent::kDataLoss}, 2s, callback);
+      get_gateway().submit_command(ExtendSchema{schema, SchemaConsent::kDataLoss}, 2s, callback);
     });
   };
   cut_power(1h);

@@ -22,8 +22,8 @@ bool Workload::put_schema(bool has_index, Duration timeout) {
   for (const Duration deadline = get_now() + timeout; get_now() < deadline;) {
     cluster_.call_gateway(
         simulator_.random.draw_element(cluster_.get_gateway_ids()), [=](Gateway& gateway) {
-          gateway.put_schema({schema}, 1s,
-                             [=](Result<Epoch> epoch) { *is_acknowledged |= epoch.is_ok(); });
+          gateway.submit_command(ExtendSchema{schema}, 1s,
+                                 [=](Result<Epoch> epoch) { *is_acknowledged |= epoch.is_ok(); });
         });
     if (simulator_.scheduler.run_until([&] { return *is_acknowledged; }, 1s)) return true;
   }

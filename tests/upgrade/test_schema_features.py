@@ -18,7 +18,7 @@ def test_new_features_are_refused_until_the_version_is_raised(
 ) -> None:
     def put_label(**fields: object) -> Reply:
         schema = {"nodes": {"Card": LABEL | fields}}
-        return client.send_request("PUT", "/v1/schema?allow_data_loss=true", schema)
+        return client.send_lossy_schema(schema)
 
     checkout = {"queries": [], "events": [{"op": "noop"}], "request_id": "r"}
 

@@ -81,7 +81,7 @@ void HttpConnection::handle_input() {
   while (is_accepting_requests_ && !is_paused_ && parse_input()) {
   }
   if (!is_accepting_requests_) stream_->consume_input(stream_->get_input().size());
-  if (has_input_ended_ && !is_paused_ && is_accepting_requests_) {
+  if (*has_input_ended_ && !is_paused_ && is_accepting_requests_) {
     if (parser_) {
       fail_request(make_error(ErrorCode::kInvalidRequest, "the connection ended inside a request"));
     }
@@ -295,7 +295,7 @@ bool HttpConnection::is_active() const {
 }
 
 bool HttpConnection::is_transferable() const {
-  return is_accepting_requests_ && !is_draining_ && !server_.is_draining && !has_input_ended_;
+  return is_accepting_requests_ && !is_draining_ && !server_.is_draining && !*has_input_ended_;
 }
 
 bool HttpConnection::try_begin_transfer(const HttpTransferHandler& handler) {
@@ -330,7 +330,7 @@ void HttpConnection::handle_output_drained() {
 }
 
 bool HttpConnection::handle_end_of_input() {
-  has_input_ended_ = true;
+  *has_input_ended_ = true;
   handle_input();
   return true;
 }
@@ -349,6 +349,7 @@ void HttpConnection::close_if_expired(MonotonicTime now) {
 
 void HttpConnection::close_now() {
   const std::shared_ptr<HttpConnection> self = shared_from_this();
+  *has_input_ended_ = true;
   stream_.reset();
   parser_.reset();
   account_body_bytes();

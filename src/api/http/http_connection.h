@@ -67,6 +67,7 @@ class HttpConnection final : public std::enable_shared_from_this<HttpConnection>
   void close_now();
   MonotonicTime get_progress_time() const { return progress_time_; }
   bool is_open() const override { return stream_ != nullptr; }
+  InputEndFlag get_input_end_flag() const override { return has_input_ended_; }
   bool has_unfinished_requests() const {
     return parser_ || !slots_.empty() || stream_->count_undelivered_bytes() > 0;
   }
@@ -121,7 +122,7 @@ class HttpConnection final : public std::enable_shared_from_this<HttpConnection>
   bool is_accepting_requests_ = true;
   bool is_paused_ = false;
   bool is_paused_by_handler_ = false;
-  bool has_input_ended_ = false;
+  const std::shared_ptr<std::atomic<bool>> has_input_ended_ = std::make_shared<std::atomic<bool>>();
   MonotonicTime progress_time_;
   std::optional<std::uint64_t> blocking_index_;  // The unanswered request of pause_until_response.
 

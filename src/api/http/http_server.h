@@ -5,6 +5,7 @@
 #include <absl/container/flat_hash_map.h>
 #include <absl/functional/any_invocable.h>
 
+#include <atomic>
 #include <cstdint>
 #include <functional>
 #include <memory>
@@ -33,6 +34,8 @@ struct HttpServerSettings {
   void visit_settings(SettingVisitor& visitor);
 };
 
+using InputEndFlag = std::shared_ptr<const std::atomic<bool>>;
+
 // Where a responder's calls go. The methods correspond to those of HttpResponder.
 class ResponseSink {
  public:
@@ -43,6 +46,7 @@ class ResponseSink {
   virtual void pause_until_response(std::uint64_t /*request_index*/) {}
   virtual Status check_output_capacity() const { return {}; }
   virtual bool is_open() const { return true; }
+  virtual InputEndFlag get_input_end_flag() const { return nullptr; }
 };
 
 // The right to answer one request, at once or later. Responses leave in request order. A
@@ -72,6 +76,8 @@ class HttpResponder {
 
   // False once the client has disconnected or the response was sent.
   bool is_awaited() const;
+  // Becomes true when the client closes its side of the connection. Any thread may read it.
+  InputEndFlag get_input_end_flag() const { return connection_->get_input_end_flag(); }
 
  private:
   std::shared_ptr<ResponseSink> connection_;

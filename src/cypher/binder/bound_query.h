@@ -309,6 +309,8 @@ struct BoundQuery {
   std::vector<std::string> parameter_names;
   std::vector<ParameterCheck> parameter_checks;
   ClockUsage clock_usage = ClockUsage::kNone;
+  // The offset and the name of each property read that the schema makes always null.
+  std::vector<std::pair<std::uint32_t, std::string>> null_property_reads;
 };
 
 }  // namespace epochgraph

@@ -320,6 +320,12 @@ Expression QueryBinder::bind_call(const ExpressionSyntax& syntax) {
     return make_property(std::move(arguments[0]), std::string(arguments[1].literal.get_string()),
                          syntax.offset);
   }
+  if (function->name == kSubscriptFunction && arguments[0].type.is_property_map &&
+      is_literal(arguments[1]) && arguments[1].literal.is_string()) {
+    std::string name(arguments[1].literal.get_string());
+    if (const auto type = find_member_type(arguments[0].type, name); type && type->types.is_empty())
+      query_.null_property_reads.emplace_back(syntax.offset, std::move(name));
+  }
   if (function->name == kSubscriptFunction && is_static_error(arguments[1].type, kInt | kString)) {
     fail_at(syntax.offset,
             fmt::format("type error: a subscript must be STRING or INTEGER, but is {}",

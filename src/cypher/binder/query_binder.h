@@ -206,7 +206,7 @@ class QueryBinder {
   std::vector<EdgeTypeId> resolve_edge_types(const std::optional<ExpressionSyntax>& syntax) const;
   void check_label_names(const ExpressionSyntax& syntax, TypeSet subject_types) const;
   Expression bind_label_test(const ExpressionSyntax& syntax);
-  Expression make_property(Expression subject, const std::string& name, std::uint32_t offset) const;
+  Expression make_property(Expression subject, const std::string& name, std::uint32_t offset);
 
   // comparison_binder.cc
   Expression make_binary(BinaryOperator binary_operator, Expression left, Expression right,

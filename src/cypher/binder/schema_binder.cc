@@ -86,7 +86,7 @@ Expression QueryBinder::bind_label_test(const ExpressionSyntax& syntax) {
 }
 
 Expression QueryBinder::make_property(Expression subject, const std::string& name,
-                                      std::uint32_t offset) const {
+                                      std::uint32_t offset) {
   const TypeSet subject_types = subject.type.types;
   if (is_static_error(subject.type, kNode | kEdge | kMap | kTemporalType | kDuration)) {
     fail_at(offset, fmt::format("type error: cannot read the property {} of {}", quote_text(name),
@@ -132,6 +132,7 @@ Expression QueryBinder::make_property(Expression subject, const std::string& nam
     }
   }
   if (subject_types.is_empty()) type = make_empty_type();
+  if (type.types.is_empty()) query_.null_property_reads.emplace_back(offset, name);
   return {.kind = ExpressionKind::kProperty,
           .type = std::move(type),
           .operands = make_operands(std::move(subject)),

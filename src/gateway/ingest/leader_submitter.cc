@@ -58,7 +58,8 @@ void LeaderSubmitter::submit_batch(SubmitBatch batch, std::string records, Monot
 }
 
 void LeaderSubmitter::submit_command(Command command, MonotonicTime deadline,
-                                     AcceptanceCallback callback) {
+                                     AcceptanceCallback callback,
+                                     std::optional<CommandCondition> condition) {
   if (command_count_ >= kMaxCommandCount) {
     return context_.loop.defer_task([callback = std::move(callback)]() mutable {
       callback(make_error(ErrorCode::kThrottled, "{} commands already wait in this gateway",
@@ -66,7 +67,10 @@ void LeaderSubmitter::submit_command(Command command, MonotonicTime deadline,
     });
   }
   ++command_count_;
-  add_submission({SubmitCommand{0, std::move(command)}, {}, deadline, std::move(callback)});
+  add_submission({SubmitCommand{0, std::move(command), std::move(condition)},
+                  {},
+                  deadline,
+                  std::move(callback)});
 }
 
 std::string_view LeaderSubmitter::get_throttle_message() const {

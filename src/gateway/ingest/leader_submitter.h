@@ -38,7 +38,9 @@ class LeaderSubmitter {
   // the records need a higher cluster version.
   void submit_batch(SubmitBatch batch, std::string records, MonotonicTime deadline,
                     AcceptanceCallback callback);
-  void submit_command(Command command, MonotonicTime deadline, AcceptanceCallback callback);
+  // The command of a client goes through CommandRunner, which sets `condition`.
+  void submit_command(Command command, MonotonicTime deadline, AcceptanceCallback callback,
+                      std::optional<CommandCondition> condition = {});
 
   // Of the batches that have no outcome yet.
   std::size_t get_pending_bytes() const { return pending_bytes_; }

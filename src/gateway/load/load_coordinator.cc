@@ -17,11 +17,12 @@ constexpr Duration kRenewalInterval = 1s;
 
 LoadCoordinator::LoadCoordinator(const ServerContext& context, const GatewaySettings& settings,
                                  const ClusterView& view, ViewWaiters& waiters,
-                                 LeaderSubmitter& submitter)
+                                 LeaderSubmitter& submitter, CommandRunner& commands)
     : context_(context),
       view_(view),
       waiters_(waiters),
       submitter_(submitter),
+      commands_(commands),
       sender_(context, settings, view, std::bind_front(&LoadCoordinator::submit_change, this)) {
   sender_.register_handlers();
   context.messenger.register_handler<LoadReport>([this](ServerId server, LoadReport&& report) {
@@ -45,14 +46,15 @@ MonotonicTime LoadCoordinator::compute_deadline(Duration timeout) const {
   return compute_reply_deadline(context_.loop.get_time(), timeout);
 }
 
-void LoadCoordinator::find_load(std::string stream, MonotonicTime deadline,
-                                Callback<CatalogPtr> callback) {
+void LoadCoordinator::find_load(std::string stream, const ClientCommand& client,
+                                MonotonicTime deadline, Callback<CatalogPtr> callback) {
   waiters_.wait_until_synchronized(
-      deadline, [this, stream = std::move(stream),
+      deadline, [this, stream = std::move(stream), client,
                  callback = std::move(callback)](const Status& status) mutable {
         if (!status) return callback(status.get_error());
         const CatalogPtr& catalog = get_catalog();
-        if (!catalog->load || catalog->load->stream != stream) {
+        if (!catalog->load || catalog->load->stream != stream ||
+            (client.has_epoch() && catalog->load->begin_epoch > client.identity.epoch)) {
           return callback(make_error(ErrorCode::kInvalidRequest,
                                      "the bulk load {} has not begun, or was aborted, possibly "
                                      "after half of erasure_delay_ms without a request",
@@ -81,30 +83,31 @@ void LoadCoordinator::submit_change(ChangeLoad command, MonotonicTime deadline,
       });
 }
 
-void LoadCoordinator::begin_load(LoadRequest request, Duration timeout,
+void LoadCoordinator::begin_load(LoadRequest request, const ClientCommand& client,
                                  Callback<LoadStatus> callback) {
-  const MonotonicTime deadline = compute_deadline(timeout);
-  auto submit_begin = [this, deadline, request = std::move(request),
-                       callback = std::move(callback)](Status status) mutable {
-    // A leader of an earlier release cannot decode the command.
-    if (status) status = check_version_supports_loads(*get_catalog());
-    if (!status) return callback(status.get_error());
-    submit_change({.change = BeginLoad{std::move(request.stream), request.share_count,
-                                       std::move(request.schema_json.value)}},
-                  deadline,
-                  [this, deadline, callback = std::move(callback)](const Status& outcome) mutable {
-                    if (!outcome) return callback(outcome.get_error());
-                    report_status(deadline, std::move(callback));
-                  });
-  };
-  waiters_.wait_until_synchronized(deadline, std::move(submit_begin));
+  const BeginLoad begin{std::move(request.stream), request.share_count,
+                        std::move(request.schema_json.value)};
+  commands_.run_command(
+      {.subject = std::string(kLoadSubject),
+       .client = client,
+       .prepare_command = [this, begin]() -> Result<PreparedCommand> {
+         // A leader of an earlier release cannot decode the command.
+         RETURN_IF_ERROR(check_version_supports_loads(*get_catalog()));
+         return PreparedCommand{ChangeLoad{.change = begin}};
+       },
+       .is_satisfied = [this, begin] { return begin.is_resumption_of(get_catalog()->load); }},
+      [this, deadline = compute_deadline(client.timeout),
+       callback = std::move(callback)](const Result<Epoch>& epoch) mutable {
+        if (!epoch) return callback(epoch.get_error());
+        report_status(deadline, std::move(callback));
+      });
 }
 
-void LoadCoordinator::send_run(LoadRun run, std::unique_ptr<std::string> body, Duration timeout,
-                               Callback<void> callback) {
-  const MonotonicTime deadline = compute_deadline(timeout);
+void LoadCoordinator::send_run(LoadRun run, std::unique_ptr<std::string> body,
+                               const ClientCommand& client, Callback<void> callback) {
+  const MonotonicTime deadline = compute_deadline(client.timeout);
   std::string stream = run.stream;
-  find_load(std::move(stream), deadline,
+  find_load(std::move(stream), client, deadline,
             [this, deadline, run = std::move(run), body = std::move(body),
              callback = std::move(callback)](Result<CatalogPtr> catalog) mutable {
               if (!catalog) return callback(catalog.get_error());
@@ -117,13 +120,13 @@ void LoadCoordinator::send_run(LoadRun run, std::unique_ptr<std::string> body, D
             });
 }
 
-void LoadCoordinator::finish_share(const LoadShare& share, Duration timeout,
+void LoadCoordinator::finish_share(const LoadShare& share, const ClientCommand& client,
                                    Callback<void> callback) {
-  const MonotonicTime deadline = compute_deadline(timeout);
+  const MonotonicTime deadline = compute_deadline(client.timeout);
   const FinishLoadShare change{share.index,
                                {share.run_count, share.row_count, share.checksum_sum},
                                share.record_stream.value};
-  find_load(share.stream, deadline,
+  find_load(share.stream, client, deadline,
             [this, deadline, change,
              callback = std::move(callback)](const Result<CatalogPtr>& catalog) mutable {
               if (!catalog) return callback(catalog.get_error());
@@ -131,10 +134,10 @@ void LoadCoordinator::finish_share(const LoadShare& share, Duration timeout,
             });
 }
 
-void LoadCoordinator::commit_load(const LoadCommit& commit, Duration timeout,
+void LoadCoordinator::commit_load(const LoadCommit& commit, const ClientCommand& client,
                                   Callback<LoadStatus> callback) {
-  const MonotonicTime deadline = compute_deadline(timeout);
-  find_load(commit.stream, deadline,
+  const MonotonicTime deadline = compute_deadline(client.timeout);
+  find_load(commit.stream, client, deadline,
             [this, deadline, positions = commit.positions,
              callback = std::move(callback)](const Result<CatalogPtr>& catalog) mutable {
               if (!catalog) return callback(catalog.get_error());
@@ -170,18 +173,24 @@ void LoadCoordinator::wait_for_commit(MonotonicTime deadline, Callback<LoadStatu
                             });
 }
 
-void LoadCoordinator::abort_load(bool may_abort_restore, Duration timeout,
+void LoadCoordinator::abort_load(bool may_abort_restore, const ClientCommand& client,
                                  Callback<void> callback) {
-  const MonotonicTime deadline = compute_deadline(timeout);
-  waiters_.wait_until_synchronized(deadline, [this, deadline, may_abort_restore,
-                                              callback = std::move(callback)](
-                                                 const Status& status) mutable {
-    const std::optional<format::StoredLoad>& load = get_catalog()->load;
-    if (!status || !load) return callback(status);
-    if (!may_abort_restore && load->stream.starts_with(kRestoreStreamPrefix))
-      return callback(make_error(ErrorCode::kInvalidRequest, "the bulk load belongs to a restore"));
-    submit_change({load->begin_epoch, AbortLoad{}}, deadline, std::move(callback));
-  });
+  commands_.run_command({.subject = std::string(kLoadSubject),
+                         .client = client,
+                         .prepare_command = [this, may_abort_restore]() -> Result<PreparedCommand> {
+                           const std::optional<format::StoredLoad>& load = get_catalog()->load;
+                           // It is still recorded, so that a late copy of an earlier command begins
+                           // no load.
+                           if (!load) return PreparedCommand{UpdateMetadata()};
+                           if (!may_abort_restore && load->stream.starts_with(kRestoreStreamPrefix))
+                             return make_error(ErrorCode::kInvalidRequest,
+                                               "the bulk load belongs to a restore");
+                           return PreparedCommand{ChangeLoad{load->begin_epoch, AbortLoad{}}};
+                         },
+                         .is_satisfied = [this] { return !get_catalog()->load; }},
+                        [callback = std::move(callback)](const Result<Epoch>& epoch) mutable {
+                          callback(epoch ? Status() : epoch.get_error());
+                        });
 }
 
 void LoadCoordinator::list_runs(Duration timeout, Callback<std::vector<StoredRun>> callback) {

@@ -6,6 +6,7 @@
 #include <map>
 #include <set>
 
+#include "gateway/commands/command_runner.h"
 #include "gateway/ingest/leader_submitter.h"
 #include "gateway/load/load_summary.h"
 #include "gateway/load/run_sender.h"
@@ -18,17 +19,20 @@ class LoadCoordinator {
   using Callback = absl::AnyInvocable<void(Result<T>)>;
 
   LoadCoordinator(const ServerContext& context, const GatewaySettings& settings,
-                  const ClusterView& view, ViewWaiters& waiters, LeaderSubmitter& submitter);
+                  const ClusterView& view, ViewWaiters& waiters, LeaderSubmitter& submitter,
+                  CommandRunner& commands);
 
-  void begin_load(LoadRequest request, Duration timeout, Callback<LoadStatus> callback);
+  void begin_load(LoadRequest request, const ClientCommand& client, Callback<LoadStatus> callback);
+  // These three steps fail for a load that has begun after the epoch of `client`.
   // `body` owns the records of `run`.
-  void send_run(LoadRun run, std::unique_ptr<std::string> body, Duration timeout,
+  void send_run(LoadRun run, std::unique_ptr<std::string> body, const ClientCommand& client,
                 Callback<void> callback);
-  void finish_share(const LoadShare& share, Duration timeout, Callback<void> callback);
+  void finish_share(const LoadShare& share, const ClientCommand& client, Callback<void> callback);
   // Commits the load if every partition is built. Fails if one cannot be built.
-  void commit_load(const LoadCommit& commit, Duration timeout, Callback<LoadStatus> callback);
+  void commit_load(const LoadCommit& commit, const ClientCommand& client,
+                   Callback<LoadStatus> callback);
   // Succeeds if there is no load.
-  void abort_load(bool may_abort_restore, Duration timeout, Callback<void> callback);
+  void abort_load(bool may_abort_restore, const ClientCommand& client, Callback<void> callback);
   void list_runs(Duration timeout, Callback<std::vector<StoredRun>> callback);
   // The status includes every change that any gateway acknowledged before the call.
   void fetch_status(Duration timeout, Callback<LoadStatus> callback);
@@ -47,7 +51,8 @@ class LoadCoordinator {
   const CatalogPtr& get_catalog() const { return view_.get_timeline().get_newest_catalog(); }
   MonotonicTime compute_deadline(Duration timeout) const;
   // Passes a catalog with the load `stream` to `callback`, and renews that load.
-  void find_load(std::string stream, MonotonicTime deadline, Callback<CatalogPtr> callback);
+  void find_load(std::string stream, const ClientCommand& client, MonotonicTime deadline,
+                 Callback<CatalogPtr> callback);
   void renew_load(const format::StoredLoad& load);
   void submit_change(ChangeLoad command, MonotonicTime deadline, Callback<void> callback);
   void wait_for_commit(MonotonicTime deadline, Callback<LoadStatus> callback);
@@ -61,6 +66,7 @@ class LoadCoordinator {
   const ClusterView& view_;
   ViewWaiters& waiters_;
   LeaderSubmitter& submitter_;
+  CommandRunner& commands_;
   RunSender sender_;
   std::map<std::uint64_t, ReportRound> rounds_;
   MonotonicTime next_renewal_time_ = MonotonicTime::min();

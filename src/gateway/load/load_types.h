@@ -2,7 +2,8 @@
 //
 // A load has a fixed number of shares, one for each loader process. Each loader begins the load,
 // sends its runs, finishes its share, and then repeats the commit request until it reports
-// kCommitted. Every request is idempotent, and may go to any gateway.
+// kCommitted. Every request is idempotent, and may go to any gateway. Each that changes something
+// takes `command_epoch`, so that a late copy leaves a later load alone.
 #pragma once
 
 #include <xxhash.h>

@@ -37,12 +37,13 @@ TEST(SessionOrderTest, WorkerWithAPendingUpdateReadsTheAcknowledgedEpoch) {
   cluster.run_for(200ms);
   Epoch acknowledged_epoch;
   Outcome<QueryResponse> outcome;
-  gateway.put_schema(
-      {*parse_schema_json(R"({"nodes": {"A": {"id": "int"}}})")}, 1s, [&](Result<Epoch> epoch) {
-        acknowledged_epoch = *epoch;
-        ASSERT_LT(worker.view.get_timeline().get_closed_epoch(), *epoch);
-        worker.frontend.execute_queries({{{"RETURN 1"}}}, outcome.make_callback(cluster));
-      });
+  gateway.submit_command(ExtendSchema{*parse_schema_json(R"({"nodes": {"A": {"id": "int"}}})")}, 1s,
+                         [&](Result<Epoch> epoch) {
+                           acknowledged_epoch = *epoch;
+                           ASSERT_LT(worker.view.get_timeline().get_closed_epoch(), *epoch);
+                           worker.frontend.execute_queries({{{"RETURN 1"}}},
+                                                           outcome.make_callback(cluster));
+                         });
   const Epoch read_epoch = outcome.wait_for_result(cluster)->label.epoch;
   EXPECT_GE(read_epoch, acknowledged_epoch);
 }

@@ -6,7 +6,7 @@
 #include <set>
 
 #include "base/text.h"
-#include "gateway/deadline.h"
+#include "gateway/commands/command_runner.h"
 #include "gateway/view/epoch_timeline.h"
 #include "query/planner/planner.h"
 #include "rpc/metadata/query_set_keys.h"
@@ -81,107 +81,77 @@ Status compile_query_set(const QuerySet& set, const CatalogPtr& catalog,
   return {};
 }
 
-// A query that is already invalid under `current` prevents no change.
+std::ptrdiff_t count_unmatchable_variables(const BoundQuery& query) {
+  return std::ranges::count_if(query.variables, [](const VariableInfo& variable) {
+    const StaticType& type = variable.type;
+    return (type.types == TypeSet(ValueType::kNode) && type.labels && type.labels->empty()) ||
+           (type.types == TypeSet(ValueType::kEdge) && type.edge_types && type.edge_types->empty());
+  });
+}
+
+// Empty if the query keeps its meaning.
+std::string describe_breakage(std::string_view text, const CatalogPtr& current,
+                              const CatalogPtr& changed, const QuerySettings& settings) {
+  const Result<QueryPlanPtr> before = compile_plan(text, current, settings);
+  if (!before) return {};
+  const Result<QueryPlanPtr> after = compile_plan(text, changed, settings);
+  if (!after) return after.get_error().message;
+  for (const auto& read : (*after)->query.null_property_reads) {
+    if (std::ranges::count((*before)->query.null_property_reads, read) == 0)
+      return fmt::format("the property {} would always be null", quote_text(read.second));
+  }
+  if (count_unmatchable_variables((*after)->query) > count_unmatchable_variables((*before)->query))
+    return "one of its patterns could never match";
+  return {};
+}
+
+}  // namespace
+
 Status check_sets_stay_valid(const QuerySetTable& table, const CatalogPtr& current,
                              const CatalogPtr& changed, const QuerySettings& settings) {
   for (const auto& [name, set] : table.sets) {
     for (std::size_t index = 0; index < set->queries.size(); ++index) {
-      const std::string& text = set->queries[index].text;
-      const Result<QueryPlanPtr> plan = compile_plan(text, changed, settings);
-      if (plan || !compile_plan(text, current, settings)) continue;
+      const std::string breakage =
+          describe_breakage(set->queries[index].text, current, changed, settings);
+      if (breakage.empty()) continue;
       return make_error(ErrorCode::kInvalidSchema,
                         "the change would make {} of the query set {} invalid: {}; change or "
                         "delete the set first",
-                        describe_query(*set, index), quote_text(name), plan.get_error().message);
+                        describe_query(*set, index), quote_text(name), breakage);
     }
   }
   return {};
 }
 
-// A change that is checked on a worker thread, and then submitted with the remaining time.
-class CheckedChange : public std::enable_shared_from_this<CheckedChange> {
- public:
-  using Check = absl::AnyInvocable<Status()>;
-  using Submit = absl::AnyInvocable<void(Duration, EpochCallback)>;
-
-  CheckedChange(Gateway& gateway, Duration timeout, EpochCallback callback)
-      : loop_(gateway.get_loop()),
-        end_time_(loop_.get_time() + timeout),
-        deadline_(compute_reply_deadline(loop_.get_time(), timeout)),
-        callback_(std::move(callback)) {}
-
-  void fail_change(const Error& error) { std::exchange(callback_, nullptr)(error); }
-  void submit_change(Submit submit) {
-    submit(std::max(end_time_ - loop_.get_time(), Duration()), std::exchange(callback_, nullptr));
-  }
-  void submit_after_check(Check check, Submit submit) {
-    const auto self = shared_from_this();
-    const TimerId timer = loop_.start_timer(deadline_ - loop_.get_time(), [self] {
-      self->fail_change(make_error(ErrorCode::kDeadlineExceeded,
-                                   "the timeout elapsed while stored queries were being compiled"));
-    });
-    const auto status = std::make_shared<Status>();
-    loop_.run_on_worker(
-        WorkerQueue::kQuery, [status, check = std::move(check)]() mutable { *status = check(); },
-        [self, timer, status, submit = std::move(submit)]() mutable {
-          self->loop_.cancel_timer(timer);
-          if (!self->callback_) return;
-          *status ? self->submit_change(std::move(submit)) : self->fail_change(status->get_error());
-        });
-  }
-
- private:
-  EventLoop& loop_;
-  const MonotonicTime end_time_;
-  const MonotonicTime deadline_;
-  EpochCallback callback_;  // Empty once it was called or passed on.
-};
-
-}  // namespace
-
-void put_query_set(Gateway& gateway, std::string name, QuerySet set, Duration timeout,
+void put_query_set(Gateway& gateway, std::string name, QuerySet set, const ClientCommand& client,
                    EpochCallback callback) {
   if (const Status status = check_set_shape(name, set, gateway.get_settings()); !status)
     return callback(status.get_error());
-  const auto change = std::make_shared<CheckedChange>(gateway, timeout, std::move(callback));
-  gateway.fetch_catalog(timeout, [&gateway, change, name = std::move(name),
-                                  set = std::move(set)](const Result<CatalogPtr>& catalog) mutable {
-    if (!catalog) return change->fail_change(catalog.get_error());
+  CommandRequest request{.subject = std::string(kQuerySetSubjectPrefix) + name,
+                         .client = client,
+                         .dependency_prefix = std::string(kSchemaSubject)};
+  request.prepare_command = [&gateway, name = std::move(name),
+                             set = std::move(set)]() -> Result<PreparedCommand> {
     MetadataUpdate update = make_query_set_update(name, &set);
-    if (const Status status = check_set_is_storable(gateway, update); !status)
-      return change->fail_change(status.get_error());
-    change->submit_after_check(
-        [set = std::move(set), catalog = *catalog, settings = gateway.get_settings().query] {
+    RETURN_IF_ERROR(check_set_is_storable(gateway, update));
+    return PreparedCommand{
+        UpdateMetadata{{std::move(update)}},
+        [set, catalog = gateway.get_catalog(), settings = gateway.get_settings().query] {
           return compile_query_set(set, catalog, settings);
-        },
-        [&gateway, update = std::move(update)](Duration remaining_time, EpochCallback reply) {
-          gateway.submit_command(UpdateMetadata{{update}}, remaining_time, std::move(reply));
-        });
-  });
+        }};
+  };
+  gateway.get_commands().run_command(std::move(request), std::move(callback));
 }
 
-void put_schema_keeping_query_sets(Gateway& gateway, ExtendSchema command, Duration timeout,
-                                   EpochCallback callback) {
-  const auto change = std::make_shared<CheckedChange>(gateway, timeout, std::move(callback));
-  gateway.fetch_catalog(timeout, [&gateway, change, command = std::move(command)](
-                                     const Result<CatalogPtr>& catalog) mutable {
-    if (!catalog) return change->fail_change(catalog.get_error());
-    const QuerySetTablePtr table = gateway.get_timeline().get_query_sets();
-    auto submit = [&gateway, command](Duration remaining_time, EpochCallback reply) mutable {
-      gateway.put_schema(std::move(command), remaining_time, std::move(reply));
-    };
-    if (!table || table->sets.empty()) return change->submit_change(std::move(submit));
-    change->submit_after_check(
-        [table, command = std::move(command), current = *catalog,
-         settings = gateway.get_settings().query]() -> Status {
-          Result<Catalog> changed = apply_schema(*current, command.schema, command.consent);
-          // The leader decides whether the change itself is allowed.
-          if (!changed || changed->schema == current->schema) return {};
-          return check_sets_stay_valid(
-              *table, current, std::make_shared<const Catalog>(*std::move(changed)), settings);
-        },
-        std::move(submit));
-  });
+void delete_query_set(Gateway& gateway, const std::string& name, const ClientCommand& client,
+                      EpochCallback callback) {
+  const auto prepare_command = [&gateway, name]() -> Result<PreparedCommand> {
+    if (!find_query_set(gateway.get_timeline().get_query_sets(), name))
+      return make_unknown_query_set_error(name);
+    return PreparedCommand{UpdateMetadata{{make_query_set_update(name, nullptr)}}};
+  };
+  gateway.get_commands().run_command(
+      {std::string(kQuerySetSubjectPrefix) + name, client, prepare_command}, std::move(callback));
 }
 
 }  // namespace epochgraph

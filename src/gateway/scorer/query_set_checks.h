@@ -4,19 +4,22 @@
 
 #include <string>
 
+#include "gateway/commands/client_command.h"
 #include "gateway/gateway.h"
 #include "gateway/scorer/query_set.h"
 
 namespace epochgraph {
 
-using EpochCallback = absl::AnyInvocable<void(Result<Epoch>)>;
-
 // Creates or replaces the set `name`, or fails with the error of its first invalid query.
-void put_query_set(Gateway& gateway, std::string name, QuerySet set, Duration timeout,
+void put_query_set(Gateway& gateway, std::string name, QuerySet set, const ClientCommand& client,
                    EpochCallback callback);
+void delete_query_set(Gateway& gateway, const std::string& name, const ClientCommand& client,
+                      EpochCallback callback);
 
-// As Gateway::put_schema, but fails with kInvalidSchema if a stored query would become invalid.
-void put_schema_keeping_query_sets(Gateway& gateway, ExtendSchema command, Duration timeout,
-                                   EpochCallback callback);
+// Fails with kInvalidSchema if, under `changed`, a query of `table` would be invalid, would read a
+// property that is always null, or would have a pattern that never matches. Whatever already holds
+// under `current` prevents no change. Threads: any.
+Status check_sets_stay_valid(const QuerySetTable& table, const CatalogPtr& current,
+                             const CatalogPtr& changed, const QuerySettings& settings);
 
 }  // namespace epochgraph

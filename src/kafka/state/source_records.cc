@@ -91,10 +91,6 @@ std::string make_anchor_key(std::string_view name, std::size_t partition) {
   return fmt::format("{}{}/{}", kSourceAnchorPrefix, name, partition);
 }
 
-std::string make_command_key(std::string_view name) {
-  return fmt::format("source/command/{}", name);
-}
-
 std::string make_stream_name(std::string_view name, std::size_t partition) {
   return fmt::format("{}/{}", name, partition);
 }

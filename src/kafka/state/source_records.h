@@ -53,14 +53,6 @@ struct PartitionCursor {
   std::optional<PartitionAnchor> find_anchor(std::int64_t start_offset) const;
 };
 
-// Identifies one invocation of a client, which may send its request to several gateways.
-struct CommandIdentity {
-  std::uint64_t id = 0;  // Random. 0 for a request without an identity.
-  // In a request, a committed epoch from before its first copy was sent. In the record of a
-  // source's last command, the newest epoch when that was submitted.
-  Epoch epoch;
-};
-
 struct SourceState {
   std::string name;
   SourceDefinition definition;
@@ -79,7 +71,6 @@ std::string make_definition_key(std::string_view name);
 // These outlive the source, as its stream positions do.
 std::string make_binding_key(std::string_view name);
 std::string make_anchor_key(std::string_view name, std::size_t partition);
-std::string make_command_key(std::string_view name);
 std::string make_stream_name(std::string_view name, std::size_t partition);
 
 std::string encode_definition(const SourceDefinition& definition);

@@ -10,15 +10,16 @@ std::optional<std::string_view> PendingMetadata::find_value(std::string_view key
   return stored == nullptr ? std::nullopt : std::optional(stored->get_view());
 }
 
-std::optional<std::string> PendingMetadata::find_key_with_prefix(std::string_view prefix) const {
+std::optional<std::string> PendingMetadata::find_key_with_prefix(
+    std::string_view prefix, absl::FunctionRef<bool(std::string_view)> is_match) const {
   for (auto entry = entries_.lower_bound(prefix);
        entry != entries_.end() && entry->first.starts_with(prefix); ++entry) {
-    if (entry->second.value) return entry->first;
+    if (entry->second.value && is_match(*entry->second.value)) return entry->first;
   }
   std::optional<std::string> found;
   state_.metadata.visit_entries_from(prefix, [&](const std::string& key, const raft::SharedBytes&) {
     if (!key.starts_with(prefix)) return false;
-    if (find_value(key)) found = key;
+    if (const auto value = find_value(key); value && is_match(*value)) found = key;
     return !found;
   });
   return found;

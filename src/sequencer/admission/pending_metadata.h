@@ -2,6 +2,8 @@
 // Ownership: `state` outlives this object, and includes every entry of earlier terms.
 #pragma once
 
+#include <absl/functional/function_ref.h>
+
 #include <map>
 #include <optional>
 #include <string>
@@ -18,8 +20,10 @@ class PendingMetadata {
 
   // The view is valid until the next update or commit.
   std::optional<std::string_view> find_value(std::string_view key) const;
-  // Returns a key that has `prefix` and a value.
-  std::optional<std::string> find_key_with_prefix(std::string_view prefix) const;
+  // Returns a key that has `prefix` and a value for which `is_match` holds.
+  std::optional<std::string> find_key_with_prefix(
+      std::string_view prefix, absl::FunctionRef<bool(std::string_view)> is_match =
+                                   [](std::string_view) { return true; }) const;
   // Fails with kSequenceConflict.
   Status check_condition(const std::optional<MetadataCondition>& condition) const;
   void admit_updates(const std::vector<MetadataUpdate>& updates);

@@ -7,6 +7,7 @@
 
 #include "base/text.h"
 #include "model/loaded_catalog.h"
+#include "rpc/metadata/command_history.h"
 #include "sequencer/admission/batch_checks.h"
 #include "sequencer/admission/write_preconditions.h"
 #include "sequencer/leader/load_activity.h"
@@ -32,14 +33,59 @@ void CommandExecutor::execute_commands(absl::FunctionRef<void(AddressedReply)> s
         !tail_.open.batches.empty()) {
       return;
     }
-    const Status status =
-        std::visit([&](const auto& command) { return execute_command(command); }, waiting.command);
-    if (status) {
+    if (const Status status = execute_once(waiting)) {
       tail_.open.requests.push_back({waiting.origin, ""});
     } else {
       send_refusal(make_refusal(waiting.origin, status.get_error()));
     }
   }
+}
+
+Status CommandExecutor::execute_once(const WaitingCommand& waiting) {
+  const std::optional<CommandCondition>& condition = waiting.condition;
+  if (condition) {
+    const CommandHistory commands(tail_.metadata.find_value(condition->subject));
+    if (commands.find_command_epoch(condition->identity.id)) return {};
+    RETURN_IF_ERROR(check_condition(*condition));
+  }
+  RETURN_IF_ERROR(
+      std::visit([&](const auto& command) { return execute_command(command); }, waiting.command));
+  // Also without an effect: the command has confirmed the state, which an older one must not
+  // change.
+  if (condition) record_command(condition->subject, condition->identity.id);
+  return {};
+}
+
+Status CommandExecutor::check_condition(const CommandCondition& condition) const {
+  const auto find_value = [this](std::string_view key) { return tail_.metadata.find_value(key); };
+  RETURN_IF_ERROR(
+      check_subject_is_unchanged(condition.subject, condition.identity.epoch, find_value));
+  if (!condition.dependency_prefix.empty()) {
+    const std::optional<std::string> dependency = tail_.metadata.find_key_with_prefix(
+        condition.dependency_prefix, [&](std::string_view value) {
+          return CommandHistory(value).has_change_after(condition.checked_epoch);
+        });
+    if (dependency)
+      return check_subject_is_unchanged(*dependency, condition.checked_epoch, find_value);
+  }
+  if (condition.catalog_version &&
+      (tail_.open.catalog || tail_.catalog->version != *condition.catalog_version)) {
+    return make_error(ErrorCode::kSequenceConflict, "the catalog has changed since version {}",
+                      *condition.catalog_version);
+  }
+  return {};
+}
+
+void CommandExecutor::record_command(std::string_view subject, std::uint64_t id) {
+  const Epoch previous_epoch(tail_.get_open_epoch().value - 1);
+  std::string value =
+      CommandHistory(tail_.metadata.find_value(subject))
+          .encode_with_command(id, previous_epoch, history.get_catalog().cluster_version);
+  GRAPH_CHECK(CommandHistory(value).has_change_after(history.get_last_epoch()),
+              "a command of epoch {} does not follow the committed epoch {}",
+              tail_.get_open_epoch(), history.get_last_epoch());
+  tail_.open.byte_count += subject.size() + value.size();
+  tail_.add_metadata({{std::string(subject), std::move(value)}});
 }
 
 Status CommandExecutor::execute_command(const ExtendSchema& command) {
@@ -117,6 +163,7 @@ void CommandExecutor::admit_positions(const AdvancePositions& command) {
   tail_.open.min_epoch = std::max(tail_.open.min_epoch, command.epoch);
   for (const auto& [stream, position, state] : command.streams) {
     if (!batches_.admit_jump(stream, position)) continue;
+    if (stream == kRestoreCompletionStream) record_command(kRestoreCompletionSubject, 0);
     tail_.open.byte_count += stream.size() + state.size();
     // The backup may have a newer format than the other members read.
     const ClusterVersion version = history.get_catalog().cluster_version;

@@ -18,6 +18,7 @@ class CommandExecutor : private LeaderDependencies {
   struct WaitingCommand {
     RequestOrigin origin;
     Command command;
+    std::optional<CommandCondition> condition;
   };
 
   // The references outlive this object. `check_growth` fails while the graph may not grow.
@@ -36,6 +37,9 @@ class CommandExecutor : private LeaderDependencies {
   void execute_commands(absl::FunctionRef<void(AddressedReply)> send_refusal);
 
  private:
+  Status execute_once(const WaitingCommand& waiting);
+  Status check_condition(const CommandCondition& condition) const;
+  void record_command(std::string_view subject, std::uint64_t id);
   Status execute_command(const ExtendSchema& command);
   Status execute_command(const UpdateMetadata& command);
   Status execute_command(const AdvancePositions& command);

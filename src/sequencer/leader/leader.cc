@@ -74,7 +74,7 @@ void Leader::handle_command(const GatewayRoute& route, SubmitCommand command) {
                                                kMaxWaitingCommandCount)));
     return;
   }
-  commands_.add_command({origin, std::move(command.command)});
+  commands_.add_command({origin, std::move(command.command), std::move(command.condition)});
 }
 
 void Leader::handle_statistics(ServerId server, const ReplicaStatistics& statistics) {

@@ -26,16 +26,10 @@ Status apply_change(const BeginLoad& begin, const LoadChangeContext& context, Ca
     return make_error(kInvalid, "share_count is {}, expected 1 to {}", begin.share_count,
                       kMaxLoadShareCount);
   }
-  if (const auto& load = catalog.load) {
-    if (load->stream == begin.stream &&
-        (load->share_count == begin.share_count || load->is_committed())) {
-      return {};
-    }
-    if (!load->is_committed()) {
-      return make_error(kInvalid,
-                        "the bulk load {} with {} shares is incomplete; finish or abort it",
-                        quote_text(load->stream), load->share_count);
-    }
+  if (begin.is_resumption_of(catalog.load)) return {};
+  if (const auto& load = catalog.load; load && !load->is_committed()) {
+    return make_error(kInvalid, "the bulk load {} with {} shares is incomplete; finish or abort it",
+                      quote_text(load->stream), load->share_count);
   }
   if (catalog.load) return make_load_refusal("the cluster is not empty");
   if (begin.schema_json && !is_restore_stream(begin.stream))

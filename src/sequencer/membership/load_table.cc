@@ -77,10 +77,10 @@ std::optional<ServerId> LoadTable::choose_target(
   return target;
 }
 
-std::ptrdiff_t LoadTable::count_site_neighbors(const PartitionPlacement& placement, ServerId source,
-                                               ServerId server) const {
-  return count_neighbors(topology_, placement, source, *topology_.find_server(server),
-                         &ServerDescriptor::site);
+std::ptrdiff_t LoadTable::count_location_neighbors(const PartitionPlacement& placement,
+                                                   ServerId source, ServerId server,
+                                                   std::string ServerDescriptor::* location) const {
+  return count_neighbors(topology_, placement, source, *topology_.find_server(server), location);
 }
 
 }  // namespace epochgraph

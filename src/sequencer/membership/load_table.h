@@ -27,9 +27,11 @@ class LoadTable {
   // with more of the partition's replicas than `source` does.
   std::optional<ServerId> choose_target(const PartitionPlacement& placement, ServerId source,
                                         absl::FunctionRef<bool(ServerId)> is_available) const;
-  // The replicas other than `source` in the site of `server`.
-  std::ptrdiff_t count_site_neighbors(const PartitionPlacement& placement, ServerId source,
-                                      ServerId server) const;
+  // The replicas other than `source` whose `location`, a site or a failure domain, is that of
+  // `server`.
+  std::ptrdiff_t count_location_neighbors(const PartitionPlacement& placement, ServerId source,
+                                          ServerId server,
+                                          std::string ServerDescriptor::* location) const;
 
  private:
   const Topology& topology_;

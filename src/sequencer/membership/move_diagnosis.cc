@@ -72,6 +72,28 @@ std::optional<std::string> describe_rebuild_wait(const Topology& topology,
       outages.wide_outage, kWideOutageDelayFactor);
 }
 
+// An edit of `failure_domain` can cause this.
+std::optional<std::string> describe_shared_domains(const Topology& topology) {
+  const LoadTable loads(topology);
+  std::size_t partition_count = 0;
+  std::string example;
+  for (std::size_t index = 0; index < topology.partitions.size(); ++index) {
+    const PartitionPlacement& placement = topology.partitions[index];
+    const auto replica = std::ranges::find_if(placement.replicas, [&](ServerId id) {
+      return loads.count_location_neighbors(placement, id, id, &ServerDescriptor::failure_domain) >
+             0;
+    });
+    if (replica == placement.replicas.end() || partition_count++ > 0) continue;
+    example =
+        fmt::format("partition {} in {}", index, topology.find_server(*replica)->failure_domain);
+  }
+  if (partition_count == 0) return std::nullopt;
+  return fmt::format(
+      "{} partitions have several replicas in one failure domain ({}); run `epochgraph nodes "
+      "rebalance`, after adding a node if too few domains have one",
+      partition_count, example);
+}
+
 }  // namespace
 
 std::optional<PartitionId> find_immovable_partition(const Topology& topology) {
@@ -114,6 +136,7 @@ std::vector<std::string> describe_moves(const Topology& topology, const Progress
               : fmt::format("the replicas of {} are being rebuilt on other nodes; {} remain",
                             server.name, replica_count));
   }
+  if (auto problem = describe_shared_domains(topology)) problems.push_back(*std::move(problem));
   return problems;
 }
 

@@ -17,7 +17,7 @@ std::optional<PartitionId> find_immovable_partition(const Topology& topology);
 Status check_drain_capacity(const Topology& topology, const ProgressTable& progress,
                             ServerId source, MonotonicTime now);
 // One problem for each draining server that has such a replica, and for each lost server that has
-// any replica.
+// any replica, and one for the partitions whose replicas share a failure domain.
 std::vector<std::string> describe_moves(const Topology& topology, const ProgressTable& progress,
                                         const Outages& outages, MonotonicTime now);
 

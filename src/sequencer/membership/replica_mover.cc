@@ -82,7 +82,8 @@ class MovePlanner {
         server.awaits_replicas = continue_moving_back(loads, server.id);
     }
     if (!topology_.is_rebalancing) return;
-    start_moves_between_sites(loads);
+    start_spreading_moves(loads, &ServerDescriptor::site);
+    start_spreading_moves(loads, &ServerDescriptor::failure_domain);
     // Taking from the fullest servers first avoids moving a replica twice.
     for (int count = loads.get_max_replica_count(); count > 1 && busy_targets_.empty(); --count) {
       start_moves_up_to(loads, [&](ServerId source) {
@@ -184,15 +185,17 @@ class MovePlanner {
     return has_candidate;
   }
 
-  // Spreads the replicas that share a site, as they may after the nodes' sites have changed.
-  void start_moves_between_sites(LoadTable& loads) {
+  // Spreads the replicas that share a `location`, as they may after the configuration has changed.
+  void start_spreading_moves(LoadTable& loads, std::string ServerDescriptor::* location) {
     for (PartitionId partition; partition.value < topology_.partitions.size(); ++partition) {
       const PartitionPlacement& placement = topology_.partitions[partition.value];
       for (const ServerId source : placement.replicas) {
-        const auto neighbor_count = loads.count_site_neighbors(placement, source, source);
+        const auto neighbor_count =
+            loads.count_location_neighbors(placement, source, source, location);
         if (neighbor_count == 0 || !can_start_move(partition)) continue;
         const auto target = loads.choose_target(placement, source, [&](ServerId server) {
-          return loads.count_site_neighbors(placement, source, server) < neighbor_count &&
+          return loads.count_location_neighbors(placement, source, server, location) <
+                     neighbor_count &&
                  is_fit_target(server, placement);
         });
         if (target) try_start_move(loads, partition, source, *target);

@@ -43,13 +43,9 @@ TEST(SiteRulesTest, SiteIsOneDomainOfTheQuorumOnlyAmongThreeSites) {
   }
 }
 
-TEST(SiteRulesTest, RebalanceSpreadsAPlacementThatPredatesTheSites) {
-  TestCluster cluster({.gateway_count = 1, .storage_count = 6, .partition_count = 4});
-  cluster.wait_for_leader();
-  // The sequencers restart with a file in which each partition has two replicas in one site.
-  Catalog configured = *cluster.catalog;
-  assign_sites(configured.topology);
-  std::swap(configured.topology.servers[5].site, configured.topology.servers[7].site);
+// Restarts the sequencers with the file `configured`, under which the placement has `problem`.
+void expect_rebalance_to_repair(TestCluster& cluster, const Catalog& configured,
+                                std::string_view problem) {
   for (const ServerId member : configured.topology.get_sequencers()) {
     cluster.cut_power(member);
     cluster.simulator.get_server(member).set_initial_catalog(
@@ -59,11 +55,32 @@ TEST(SiteRulesTest, RebalanceSpreadsAPlacementThatPredatesTheSites) {
   }
   cluster.wait_for_leader();
   EXPECT_THAT(cluster.fetch_status().clock_problems,
-              testing::Contains(testing::HasSubstr("4 partitions would not survive")));
+              testing::Contains(testing::HasSubstr(problem)));
   cluster.submit_command(RebalanceReplicas{});
   cluster.run_for(10s);
   EXPECT_THAT(cluster.fetch_status().clock_problems, testing::IsEmpty());
   EXPECT_FALSE(cluster.get_gateway().catalog.topology.is_rebalancing);
+}
+
+TEST(SiteRulesTest, RebalanceSpreadsAPlacementThatPredatesTheSites) {
+  TestCluster cluster({.gateway_count = 1, .storage_count = 6, .partition_count = 4});
+  cluster.wait_for_leader();
+  // Each partition has two replicas in one site.
+  Catalog configured = *cluster.catalog;
+  assign_sites(configured.topology);
+  std::swap(configured.topology.servers[5].site, configured.topology.servers[7].site);
+  expect_rebalance_to_repair(cluster, configured, "4 partitions would not survive");
+}
+
+TEST(SiteRulesTest, RebalanceSpreadsReplicasThatAnEditHasPutIntoOneFailureDomain) {
+  TestCluster cluster({.gateway_count = 1, .storage_count = 6, .partition_count = 4});
+  cluster.wait_for_leader();
+  Catalog configured = *cluster.catalog;
+  const std::vector<ServerId>& replicas = configured.topology.partitions[0].replicas;
+  for (ServerDescriptor& server : configured.topology.servers) {
+    if (server.id == replicas[0] || server.id == replicas[1]) server.failure_domain = "zone-b";
+  }
+  expect_rebalance_to_repair(cluster, configured, "one failure domain (partition 0 in zone-b)");
 }
 
 }  // namespace

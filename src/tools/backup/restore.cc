@@ -9,11 +9,13 @@
 #include "base/text.h"
 #include "io/thread_runtime.h"
 #include "model/schema_json.h"
+#include "rpc/metadata/query_set_keys.h"
 #include "rpc/stream_state_messages.h"
 #include "sequencer/admission/stream_state.h"
 #include "tools/backup/backup_contents.h"
 #include "tools/backup/backup_snapshot.h"
 #include "tools/backup/graph_restorer.h"
+#include "tools/command_client.h"
 #include "tools/json_document.h"
 
 namespace epochgraph {
@@ -79,8 +81,9 @@ class Restore {
       contents.emplace(options_.directory, manifest_, options_.thread_count, options_.shard);
     });
     if (!verification && is_registered) {
-      (void)send_conditional_write(
-          {"DELETE", "/v1/restore", fmt::format("{}/{}", stream_, first_epoch_)});
+      (void)send_command_until_ordered(
+          client_, {"DELETE", "/v1/restore", fmt::format("{}/{}", stream_, first_epoch_)},
+          retry_duration_);
     }
     get_or_throw(verification);
     if (!has_own_record(fetch_restore_status(client_, retry_duration_))) begin_restore(true);
@@ -124,34 +127,18 @@ class Restore {
     ThreadRuntime& runtime = get_thread_runtime();
     for (const MonotonicTime deadline = runtime.get_time() + kVersionRaiseTimeout;;
          runtime.sleep_for(200ms)) {
-      const ClusterVersion version =
-          fetch_cluster_version(client_, retry_duration_, committed_epoch);
-      if (version >= kFourthClusterVersion) return;
+      cluster_version_ = fetch_cluster_version(client_, retry_duration_, committed_epoch);
+      if (cluster_version_ >= kFourthClusterVersion) return;
       if (runtime.get_time() < deadline) continue;
       throw_error(ErrorCode::kInvalidRequest,
                   "a restore needs cluster version {}, but the cluster has version {}; upgrade and "
                   "start all its nodes, or use the command of its release",
-                  kFourthClusterVersion, version);
+                  kFourthClusterVersion, cluster_version_);
     }
   }
 
   bool has_own_record(const RestoreStatus& status) const {
     return status.record && status.record->stream == stream_;
-  }
-
-  // The write conflicts with that of a concurrent restore, and after a change of leader with its
-  // own first delivery. The gateway derives it anew for each request.
-  Result<std::string> send_conditional_write(const ApiRequest& request) {
-    constexpr int kMinAttemptCount = 10;
-    const auto deadline = get_thread_runtime().get_time() + retry_duration_;
-    for (int attempt = 1;; ++attempt) {
-      Result<std::string> reply = client_.send_with_retries(request, retry_duration_);
-      if (reply || reply.get_error().code != ErrorCode::kSequenceConflict ||
-          (attempt >= kMinAttemptCount && get_thread_runtime().get_time() > deadline)) {
-        return reply;
-      }
-      get_thread_runtime().sleep_for(10ms);
-    }
   }
 
   Epoch load_backup(const BackupContents& contents) {
@@ -235,9 +222,16 @@ class Restore {
   bool begin_restore(bool is_verified) {
     RestoreRequest request{{stream_, manifest_.extension.gaps}, manifest_.schema_json};
     request.record.gaps.push_back({manifest_.epoch, first_epoch_});
-    if (!is_verified) request.is_unverified.value = true;
-    const Result<std::string> reply =
-        send_conditional_write({"PUT", "/v1/restore", encode_to_string(request)});
+    request.is_unverified.value = !is_verified;
+    if (cluster_version_ >= kFifthClusterVersion) {
+      std::vector<std::string>& names = request.query_set_names.value.emplace();
+      for (const MetadataUpdate& entry : manifest_.extension.source_metadata) {
+        if (entry.key.starts_with(kQuerySetPrefix))
+          names.push_back(entry.key.substr(kQuerySetPrefix.size()));
+      }
+    }
+    const Result<std::string> reply = send_command_until_ordered(
+        client_, {"PUT", "/v1/restore", encode_to_string(request)}, retry_duration_);
     if (!reply && reply.get_error().code == ErrorCode::kInvalidRequest) {
       const RestoreStatus status = fetch_restore_status(client_, retry_duration_);
       // A concurrent run with this backup may have restored streams since the last status.
@@ -332,6 +326,7 @@ class Restore {
   // Also identifies this run. An earlier run's record keeps its own first epoch.
   const Epoch first_epoch_;
   GraphRestorer graph_;
+  ClusterVersion cluster_version_ = 0;
 };
 
 }  // namespace
@@ -344,7 +339,7 @@ bool abort_restore(const RestoreOptions& options) {
   if (BulkLoad load(options.get_load_options());
       load.fetch_status().stream == status.record->stream)
     load.abort_load();
-  get_or_throw(client.send_with_retries({"DELETE", "/v1/restore"}, retry_duration));
+  get_or_throw(send_command(client, {"DELETE", "/v1/restore"}, retry_duration));
   return true;
 }
 

@@ -3,6 +3,7 @@
 #include <thread>
 
 #include "rpc/server_descriptor.h"
+#include "tools/command_client.h"
 #include "tools/json_document.h"
 
 namespace epochgraph {
@@ -39,8 +40,8 @@ Result<std::string> MembershipClient::send_change(const ApiRequest& request,
     if (std::uint64_t version = 0; document["version"].get(version) == simdjson::SUCCESS) {
       attempt.target += fmt::format("?if_version={}", version);
     }
-    // Each change is idempotent, so it is also repeated if its own first copy has taken effect.
-    Result<std::string> reply = client_.send_with_retries(attempt, retry_duration);
+    // Each change is idempotent. A gateway of release 0.3.0 checks only if_version.
+    Result<std::string> reply = send_command(client_, attempt, retry_duration);
     if (reply || reply.get_error().code != ErrorCode::kSequenceConflict ||
         std::chrono::steady_clock::now() >= deadline) {
       return reply;

@@ -7,6 +7,7 @@
 #include "base/codec.h"
 #include "base/text.h"
 #include "model/schema_json.h"
+#include "tools/command_client.h"
 
 namespace epochgraph {
 namespace {
@@ -66,18 +67,26 @@ void BulkLoad::mark_urls_as_verified() {
   for (ApiClient& client : clients_) client.mark_urls_as_verified();
 }
 
-Result<std::string> BulkLoad::send_request(std::string_view method, std::string_view path,
-                                           std::string_view body, std::size_t thread_index) {
+ApiRequest BulkLoad::make_request(std::string_view method, std::string_view path,
+                                  std::string_view body) const {
   // Leaves time for a second attempt.
   const Duration timeout = std::clamp<Duration>(retry_duration_ / 2, 5s, kServerTimeout);
-  return clients_[thread_index].send_with_retries(
-      {method, fmt::format("{}{}?timeout_ms={}", route_prefix_, path, timeout / 1ms), body,
-       timeout + 5s},
-      retry_duration_);
+  return {method, fmt::format("{}{}?timeout_ms={}", route_prefix_, path, timeout / 1ms), body,
+          timeout + 5s};
+}
+
+Result<std::string> BulkLoad::fetch_state(std::string_view path, std::size_t thread_index) {
+  return clients_[thread_index].send_with_retries(make_request("GET", path), retry_duration_);
+}
+
+Result<std::string> BulkLoad::send_step(std::string_view path, std::string_view body,
+                                        std::size_t thread_index) {
+  return send_command(clients_[thread_index], make_request("POST", path, body), retry_duration_,
+                      load_epoch_);
 }
 
 LoadStatus BulkLoad::fetch_status(std::size_t thread_index) {
-  const Result<std::string> reply = send_request("GET", "", {}, thread_index);
+  const Result<std::string> reply = fetch_state("", thread_index);
   if (!reply && reply.get_error().code == ErrorCode::kNotFound) return {};
   return decode_reply<LoadStatus>(reply);
 }
@@ -102,27 +111,34 @@ void BulkLoad::wait_for_other_load(std::string_view own_stream) {
 Status BulkLoad::begin_load(const std::string& stream, std::optional<std::string> schema_json) {
   const std::string request =
       encode_to_string(LoadRequest{stream, shard_count_, {std::move(schema_json)}});
-  Result<std::string> reply = send_request("PUT", "", request);
+  const auto send_begin = [&] {
+    return send_command_until_ordered(clients_.front(), make_request("PUT", "", request),
+                                      retry_duration_);
+  };
+  Result<std::string> reply = send_begin();
   while (!reply && reply.get_error().code == ErrorCode::kInvalidRequest &&
          is_other_load_active(fetch_status(), stream)) {
     wait_for_other_load(stream);
-    reply = send_request("PUT", "", request);
+    reply = send_begin();
   }
   if (!reply && (reply.get_error().code == ErrorCode::kNotFound ||
                  find_error_field(reply.get_error(), kLoadRefusedErrorField))) {
     return reply.get_error();
   }
   initial_status_ = decode_reply<LoadStatus>(reply);
+  load_epoch_ = fetch_command_epoch(clients_.front(), retry_duration_);
   share_.stream = stream;
   is_shard_finished_ = is_share_finished(initial_status_, share_);
   mark_urls_as_verified();
   if (initial_status_.stored_run_count > 0 && !is_shard_finished()) {
-    stored_runs_ = decode_reply<std::vector<StoredRun>>(send_request("GET", "/runs"));
+    stored_runs_ = decode_reply<std::vector<StoredRun>>(fetch_state("/runs"));
   }
   return {};
 }
 
-void BulkLoad::abort_load() { get_or_throw(send_request("DELETE", "")); }
+void BulkLoad::abort_load() {
+  get_or_throw(send_command(clients_.front(), make_request("DELETE", ""), retry_duration_));
+}
 
 Schema BulkLoad::fetch_schema() {
   return get_or_throw(parse_schema_json(get_or_throw(clients_.front().send_with_retries(
@@ -140,7 +156,7 @@ bool BulkLoad::upload_run(std::size_t thread_index, const StoredRun& run,
                                run.number, run.checksum, records});
   if (body.size() >= refused_body_size_ && run.row_count > 1) return false;
   if (is_probe && body.size() <= accepted_body_size_) return true;
-  const Result<std::string> reply = send_request("POST", "/runs", body, thread_index);
+  const Result<std::string> reply = send_step("/runs", body, thread_index);
   if (!reply && reply.get_error().code == ErrorCode::kRequestTooLarge && run.row_count > 1) {
     refused_body_size_ = body.size();
     return false;
@@ -175,7 +191,7 @@ void BulkLoad::send_run(std::size_t thread_index, std::uint64_t first_position,
 }
 
 void BulkLoad::finish_shard() {
-  get_or_throw(send_request("POST", "/shares", encode_to_string(share_)));
+  get_or_throw(send_step("/shares", encode_to_string(share_)));
   has_sent_totals_ = true;
 }
 
@@ -183,7 +199,7 @@ Epoch BulkLoad::commit_load(const std::vector<StreamPosition>& positions) {
   const std::string request = encode_to_string(LoadCommit{share_.stream, positions});
   ProgressWait wait(wait_timeout_);
   while (true) {
-    const auto status = decode_reply<LoadStatus>(send_request("POST", "/commit", request));
+    const auto status = decode_reply<LoadStatus>(send_step("/commit", request));
     if (status.phase == LoadPhase::kCommitted) {
       // Between two requests, the load may have been aborted and begun again with other rows. The
       // leader compares the totals with those of the committed load.

@@ -62,8 +62,12 @@ class BulkLoad {
  private:
   // Returns false if the run has several rows and exceeds the gateways' max_request_bytes.
   bool upload_run(std::size_t thread_index, const StoredRun& run, std::string_view records);
-  Result<std::string> send_request(std::string_view method, std::string_view path,
-                                   std::string_view body = {}, std::size_t thread_index = 0);
+  ApiRequest make_request(std::string_view method, std::string_view path,
+                          std::string_view body = {}) const;
+  Result<std::string> fetch_state(std::string_view path, std::size_t thread_index = 0);
+  // Fails if another load has replaced that of begin_load.
+  Result<std::string> send_step(std::string_view path, std::string_view body,
+                                std::size_t thread_index = 0);
 
   const std::uint32_t shard_count_;
   const Duration retry_duration_;
@@ -71,6 +75,7 @@ class BulkLoad {
   const std::string route_prefix_;
   std::vector<ApiClient> clients_;  // By thread.
   LoadStatus initial_status_;
+  Epoch load_epoch_;  // Read after the load had begun.
   std::vector<StoredRun> stored_runs_;
   std::atomic<bool> is_shard_finished_ = false;
   std::atomic<std::size_t> accepted_body_size_ = 0;

@@ -7,6 +7,7 @@ from pathlib import Path
 import pytest
 
 from cluster.backup.test_backup import COUNT_QUERY, HUB, load_star_graph, parse_positions
+from harness.client import Client
 from harness.cluster import run_command
 from harness.commands import add_shard_options, kill_command_at_request, run_commands, start_command
 from harness.events import delete_node, upsert_edge, upsert_node
@@ -141,7 +142,7 @@ def test_restore_keeps_merge_state_and_dropped_definitions(start_cluster, tmp_pa
     events += [upsert_edge(name, node, node) for name in ("OLD", "KEPT")]
     client.append_events(events)
     schema = {"nodes": {"A": label}, "edges": {"KEPT": link}}
-    client.send_request("PUT", "/v1/schema?allow_data_loss=true", schema).get_success_body()
+    client.send_lossy_schema(schema).get_success_body()
     run_command("backup", "--url", source.get_url(), "--to", tmp_path / "backup")
     assert read_manifest_version(tmp_path / "backup") == 3
     source.stop_nodes()
@@ -206,3 +207,24 @@ def test_restore_replaces_the_schema_of_an_empty_cluster(
             target.signal_nodes([node["id"] for node in target.get_nodes()], signal.SIGKILL)
             target.start_nodes()
             client = target.create_client()
+
+
+def test_restore_keeps_the_query_sets_of_its_target_valid(start_cluster, tmp_path: Path) -> None:
+    def put_query_set(client: Client, name: str, property_name: str) -> None:
+        query_set = {"queries": [{"query": f"MATCH (c:Card) RETURN c.{property_name}"}]}
+        client.send_request("PUT", f"/v1/query-sets/{name}", query_set).get_success_body()
+
+    origin, target = start_cluster(**LAYOUT), start_cluster(**LAYOUT)
+    for cluster, name in ((origin, "risk"), (target, "tier")):
+        client = cluster.create_client()
+        client.put_schema({"nodes": {"Card": {"id": "int", "props": {name: "int"}}}})
+        put_query_set(client, "replaced", name)
+    put_query_set(client, "kept", "tier")
+    run_command("backup", "--url", origin.get_url(), "--to", tmp_path / "backup")
+    restore = "restore", "--url", target.get_url(), "--from", tmp_path / "backup"
+    assert 'query set "kept"' in get_failure(*restore)
+    put_query_set(client, "kept", "id")
+    run_command(*restore)
+    for name in ("kept", "replaced"):
+        reply = client.send_request("POST", "/v1/queries", {"query_set": name}).get_success_body()
+        assert reply["results"][0]["rows"] == []

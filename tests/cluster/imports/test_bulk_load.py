@@ -164,7 +164,7 @@ def test_runs_have_the_rules_of_events(start_cluster):
     share = LoadShare(client, {"nodes": {"Card": card}}, STREAM)
     client.put_schema(share.schema)
     changed = {"nodes": {"Card": {**card, "props": {"status": "int", "version": "int"}}}}
-    client.send_request("PUT", "/v1/schema?allow_data_loss=true", changed).get_success_body()
+    client.send_lossy_schema(changed).get_success_body()
     share.begin_load().get_success_body()
     assert share.post_run(0, [upsert_node(("Card", ""))]).error_code == "INVALID_EVENT"
     for values in ({"old": 1}, {"status": 1}):

@@ -151,7 +151,7 @@ def test_import_is_repeated_after_a_destructive_schema_change(start_cluster, tmp
         edge_type = {"endpoints": [["A", "A"]], "props": {"at": "timestamp"}}
         edge_type["ttl"] = {"property": "at", "duration": duration}
         schema = {"nodes": {"A": {"id": "int"}}, "edges": {"E": edge_type} if duration else {}}
-        client.send_request("PUT", "/v1/schema?allow_data_loss=true", schema).get_success_body()
+        client.send_lossy_schema(schema).get_success_body()
 
     cluster = start_cluster(partitions=1, replicas=1, sequencers=1, gateways=1)
     client, query = cluster.create_client(), "MATCH ()-[e:E]->() RETURN count(e)"

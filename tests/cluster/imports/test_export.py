@@ -181,8 +181,7 @@ def test_element_of_several_entries_is_one_row(start_cluster, target, tmp_path: 
         ]
     )
     del label["props"]["old"]
-    path = "/v1/schema?allow_data_loss=true"
-    client.send_request("PUT", path, {"nodes": {"A": label}}).get_success_body()
+    client.send_lossy_schema({"nodes": {"A": label}}).get_success_body()
     assert "Exported 1 rows" in run_client(origin, "export", "--to", tmp_path / "out").stdout
     run_client(target, "import", "--from", tmp_path / "out")
     assert fetch_graph(target.create_client()) == fetch_graph(client)

@@ -105,7 +105,9 @@ def test_late_copy_of_a_command_has_no_effect(
     for _ in range(2):
         send_delete(source.path, 1, epoch).get_success_body()
     new_epoch = source.put_definition(on_invalid="skip")
-    assert "another command" in send_delete(source.path, 1, epoch).body["error"]["message"]
+    send_delete(source.path, 1, epoch).get_success_body()
+    assert "another command" in send_delete(source.path, 3, epoch).body["error"]["message"]
+    assert source.client.send_request("GET", source.path).body["on_invalid"] == "skip"
 
     send_delete(f"{source.path}/quarantine", 2, new_epoch).get_success_body()
     kafka.produce_messages("orders", 0, [b"?", []])

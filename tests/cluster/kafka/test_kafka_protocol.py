@@ -110,7 +110,7 @@ def test_batch_of_a_dropped_property_is_encoded_again(tmp_path: Path) -> None:
 
     def put_properties(properties: dict) -> None:
         schema = {"nodes": {"Store": {"id": "int", "props": properties}}}
-        client.send_request("PUT", "/v1/schema?allow_data_loss=true", schema).get_success_body()
+        client.send_lossy_schema(schema).get_success_body()
 
     with contextlib.ExitStack() as stack:
         cluster = NamespaceCluster(

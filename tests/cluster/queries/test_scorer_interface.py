@@ -197,12 +197,11 @@ def test_schema_change_must_keep_stored_queries_valid(client: Client) -> None:
     client.put_schema({**SCHEMA, "edges": {**SCHEMA["edges"], "OWNS": SCHEMA["edges"]["USED"]}})
     owners = [{"name": "owners", "query": "MATCH ()-[o:OWNS]->() RETURN count(o)"}]
     put_query_set(client, "ownership", owners).get_success_body()
-    path = "/v1/schema?allow_data_loss=true"
-    error = client.send_request("PUT", path, SCHEMA).body["error"]
+    error = client.send_lossy_schema(SCHEMA).body["error"]
     assert error["code"] == "INVALID_SCHEMA"
     assert 'query "owners" of the query set "ownership"' in error["message"]
     client.send_request("DELETE", "/v1/query-sets/ownership").get_success_body()
-    client.send_request("PUT", path, SCHEMA).get_success_body()
+    client.send_lossy_schema(SCHEMA).get_success_body()
 
 
 def test_statistics_cover_all_gateways(cluster: Cluster, client: Client) -> None:

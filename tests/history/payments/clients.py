@@ -56,10 +56,10 @@ class PaymentsClient(RecordedClient):
 
     def put_definition(self, path: str, body: dict) -> int:
         """Retries until it can return the acknowledgement's epoch."""
+        identity = {}
         while True:
-            request = {"kind": "schema"}, "PUT", path, json.dumps(body)
-            record = self.choose_connection().send_request(*request)
-            assert record["status"] not in (400, 404), record
+            record = self.send_command(path, body, identity)
+            assert record["status"] not in (400, 404, 409), record
             if record["status"] == 200:
                 return record["reply"]["epoch"]
 

@@ -1,5 +1,7 @@
 #include "api/http/routes/clock_routes.h"
 
+#include "api/http/routes/command_parameters.h"
+#include "gateway/commands/command_runner.h"
 #include "model/json_fields.h"
 
 namespace epochgraph {
@@ -24,9 +26,11 @@ void handle_post_clock(Gateway& gateway, RouteCall& call, HttpResponder responde
   const Result<ConfirmTime> command =
       catch_error([&] { return parse_confirmation(call.request.body); });
   if (!command) return responder.send_error(command.get_error());
-  const Result<Duration> timeout = parse_timeout_parameter(call.request, kDefaultWriteTimeout);
-  if (!timeout) return responder.send_error(timeout.get_error());
-  gateway.submit_command(*command, *timeout, make_epoch_callback(std::move(responder)));
+  const Result<ClientCommand> client = parse_client_command(call.request, responder);
+  if (!client) return responder.send_error(client.get_error());
+  gateway.get_commands().run_command({std::string(kClockSubject), *client,
+                                      [command = *command] { return PreparedCommand{command}; }},
+                                     make_epoch_callback(std::move(responder)));
 }
 
 }  // namespace

@@ -3,6 +3,7 @@
 #include <array>
 
 #include "api/http/routes/binary_body.h"
+#include "api/http/routes/command_parameters.h"
 #include "gateway/ingest/stream_name.h"
 #include "gateway/load/load_coordinator.h"
 #include "gateway/view/restore_state.h"
@@ -15,7 +16,7 @@ struct LoadCall {
   const EpochTimeline& timeline;
   bool is_restore = false;
   std::unique_ptr<std::string> body;
-  Duration timeout;
+  ClientCommand client;
   HttpResponder responder;
 
   Status check_stream(std::string_view stream) const {
@@ -47,7 +48,7 @@ struct LoadCall {
 using LoadHandler = Status (*)(LoadCall& call);
 
 Status send_status(LoadCall& call) {
-  call.loads.fetch_status(call.timeout, call.make_callback<LoadStatus>());
+  call.loads.fetch_status(call.client.timeout, call.make_callback<LoadStatus>());
   return {};
 }
 
@@ -55,24 +56,24 @@ Status begin_load(LoadCall& call) {
   Result<LoadRequest> request = call.decode_body<LoadRequest>();
   RETURN_IF_ERROR(request);
   if (!call.is_restore) RETURN_IF_ERROR(check_no_restore_is_running(call.timeline));
-  call.loads.begin_load(*std::move(request), call.timeout, call.make_callback<LoadStatus>());
+  call.loads.begin_load(*std::move(request), call.client, call.make_callback<LoadStatus>());
   return {};
 }
 
 Status abort_load(LoadCall& call) {
-  call.loads.abort_load(call.is_restore, call.timeout, call.make_callback<void>());
+  call.loads.abort_load(call.is_restore, call.client, call.make_callback<void>());
   return {};
 }
 
 Status send_stored_runs(LoadCall& call) {
-  call.loads.list_runs(call.timeout, call.make_callback<std::vector<StoredRun>>());
+  call.loads.list_runs(call.client.timeout, call.make_callback<std::vector<StoredRun>>());
   return {};
 }
 
 Status store_run(LoadCall& call) {
   Result<LoadRun> run = call.decode_body<LoadRun>();
   RETURN_IF_ERROR(run);
-  call.loads.send_run(*std::move(run), std::move(call.body), call.timeout,
+  call.loads.send_run(*std::move(run), std::move(call.body), call.client,
                       call.make_callback<void>());
   return {};
 }
@@ -81,7 +82,7 @@ Status finish_share(LoadCall& call) {
   const Result<LoadShare> share = call.decode_body<LoadShare>();
   RETURN_IF_ERROR(share);
   if (share->record_stream.value) RETURN_IF_ERROR(call.check_stream(*share->record_stream.value));
-  call.loads.finish_share(*share, call.timeout, call.make_callback<void>());
+  call.loads.finish_share(*share, call.client, call.make_callback<void>());
   return {};
 }
 
@@ -95,20 +96,20 @@ Status commit_load(LoadCall& call) {
   }
   for (const StreamPosition& position : commit->positions)
     RETURN_IF_ERROR(call.check_stream(position.stream));
-  call.loads.commit_load(*commit, call.timeout, call.make_callback<LoadStatus>());
+  call.loads.commit_load(*commit, call.client, call.make_callback<LoadStatus>());
   return {};
 }
 
 RouteHandler bind_load_handler(LoadHandler handler, Gateway& gateway, bool is_restore) {
   return [handler, &gateway, is_restore](RouteCall& route_call, HttpResponder responder) {
     HttpRequest& request = route_call.request;
-    const Result<Duration> timeout = parse_timeout_parameter(request, kDefaultWriteTimeout);
-    if (!timeout) return responder.send_error(timeout.get_error());
+    const Result<ClientCommand> client = parse_client_command(request, responder);
+    if (!client) return responder.send_error(client.get_error());
     LoadCall call{gateway.get_loads(),
                   gateway.get_timeline(),
                   is_restore,
                   std::make_unique<std::string>(std::move(request.body)),
-                  *timeout,
+                  *client,
                   std::move(responder)};
     if (const Status status = handler(call); !status) call.responder.send_error(status.get_error());
   };

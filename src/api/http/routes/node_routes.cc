@@ -2,8 +2,10 @@
 // POST /v1/rebalance.
 #include <absl/strings/numbers.h>
 
+#include "api/http/routes/command_parameters.h"
 #include "api/http/routes/routes.h"
 #include "base/json_writer.h"
+#include "gateway/commands/command_runner.h"
 #include "gateway/view/epoch_timeline.h"
 #include "model/json_fields.h"
 #include "rpc/metadata/drained_votes.h"
@@ -79,35 +81,35 @@ std::string format_nodes(const Catalog& catalog, const MetadataTable& metadata) 
   return body;
 }
 
-// Submits the result of `make_command` for the current catalog. The parameter if_version keeps a
-// request that has waited in a paused gateway from undoing a later change.
+// Submits the result of `make_command` for the current catalog.
 void submit_change(Gateway& gateway, const RouteCall& call, HttpResponder responder,
                    absl::AnyInvocable<Result<Command>(const Catalog&)> make_command) {
-  const Result<UrlParameters> parameters =
-      UrlParameters::parse_request(call.request, {"if_version", "timeout_ms"});
+  const Result<UrlParameters> parameters = UrlParameters::parse_request(
+      call.request, {"if_version", "timeout_ms", "command_id", "command_epoch"});
   if (!parameters) return responder.send_error(parameters.get_error());
-  const Result<Duration> timeout = parameters->get_timeout(kDefaultWriteTimeout);
-  if (!timeout) return responder.send_error(timeout.get_error());
+  const Result<ClientCommand> client = parse_client_command(*parameters, responder);
+  if (!client) return responder.send_error(client.get_error());
   Epoch version;
   if (!absl::SimpleAtoi(std::string(parameters->get_text("if_version", "0")), &version.value)) {
     return responder.send_error(
         make_error(kInvalid, "if_version must be a \"version\" from GET /v1/nodes"));
   }
-  const MonotonicTime deadline = gateway.get_loop().get_time() + *timeout;
-  gateway.fetch_catalog(
-      *timeout, [&gateway, deadline, version, make_command = std::move(make_command),
-                 responder = std::move(responder)](const Result<CatalogPtr>& catalog) mutable {
-        if (!catalog) return responder.send_error(catalog.get_error());
-        if (version != Epoch() && version != (*catalog)->version) {
-          return responder.send_error(make_error(ErrorCode::kSequenceConflict,
-                                                 "if_version is {}, but the nodes have version {}",
-                                                 version, (*catalog)->version));
-        }
-        Result<Command> command = make_command(**catalog);
-        if (!command) return responder.send_error(command.get_error());
-        gateway.submit_command(*std::move(command), deadline - gateway.get_loop().get_time(),
-                               make_epoch_callback(std::move(responder)));
-      });
+  CommandRequest request{std::string(kNodesSubject), *client};
+  if (version != Epoch()) request.catalog_version = version;
+  request.prepare_command = [&gateway, version,
+                             make_command =
+                                 std::move(make_command)]() mutable -> Result<PreparedCommand> {
+    const CatalogPtr catalog = gateway.get_catalog();
+    if (version != Epoch() && version != catalog->version) {
+      return make_error(ErrorCode::kSequenceConflict,
+                        "if_version is {}, but the nodes have version {}", version,
+                        catalog->version);
+    }
+    Result<Command> command = make_command(*catalog);
+    RETURN_IF_ERROR(command);
+    return PreparedCommand{*std::move(command)};
+  };
+  gateway.get_commands().run_command(std::move(request), make_epoch_callback(std::move(responder)));
 }
 
 void handle_get_nodes(Gateway& gateway, RouteCall& call, HttpResponder responder) {

@@ -1,4 +1,5 @@
 // PUT, GET and DELETE /v1/query-sets/{name}, and GET /v1/query-sets.
+#include "api/http/routes/command_parameters.h"
 #include "api/http/routes/query_request_json.h"
 #include "api/http/routes/routes.h"
 #include "base/json_writer.h"
@@ -36,24 +37,22 @@ std::string format_query_set_list(const QuerySetTable& table) {
   return body;
 }
 
-// Calls `handler` with the remaining time, and a table with every change acknowledged so far.
-void fetch_query_sets(
-    Gateway& gateway, const RouteCall& call, Duration default_timeout, HttpResponder responder,
-    absl::AnyInvocable<void(const QuerySetTablePtr&, Duration, HttpResponder)> handler) {
-  const Result<Duration> timeout = parse_timeout_parameter(call.request, default_timeout);
+// Calls `handler` with a table that has every change acknowledged so far.
+void fetch_query_sets(Gateway& gateway, const RouteCall& call, HttpResponder responder,
+                      absl::AnyInvocable<void(const QuerySetTablePtr&, HttpResponder)> handler) {
+  const Result<Duration> timeout = parse_timeout_parameter(call.request, kDefaultLookupTimeout);
   if (!timeout) return responder.send_error(timeout.get_error());
-  gateway.fetch_catalog(*timeout, [&gateway, end_time = gateway.get_loop().get_time() + *timeout,
-                                   responder = std::move(responder), handler = std::move(handler)](
-                                      const Result<CatalogPtr>& catalog) mutable {
-    if (!catalog) return responder.send_error(catalog.get_error());
-    handler(gateway.get_timeline().get_query_sets(),
-            std::max(end_time - gateway.get_loop().get_time(), Duration()), std::move(responder));
-  });
+  gateway.fetch_catalog(*timeout,
+                        [&gateway, responder = std::move(responder),
+                         handler = std::move(handler)](const Result<CatalogPtr>& catalog) mutable {
+                          if (!catalog) return responder.send_error(catalog.get_error());
+                          handler(gateway.get_timeline().get_query_sets(), std::move(responder));
+                        });
 }
 
 void handle_put(Gateway& gateway, RouteCall& call, HttpResponder responder) {
-  const Result<Duration> timeout = parse_timeout_parameter(call.request, kDefaultWriteTimeout);
-  if (!timeout) return responder.send_error(timeout.get_error());
+  const Result<ClientCommand> client = parse_client_command(call.request, responder);
+  if (!client) return responder.send_error(client.get_error());
   if (const std::int64_t limit = gateway.get_settings().max_query_set_bytes;
       std::ssize(call.request.body) > limit) {
     return responder.send_error(make_error(ErrorCode::kRequestTooLarge,
@@ -62,36 +61,32 @@ void handle_put(Gateway& gateway, RouteCall& call, HttpResponder responder) {
   }
   Result<QuerySet> set = parse_query_set_json(call.request.body);
   if (!set) return responder.send_error(set.get_error());
-  put_query_set(gateway, std::move(call.path_parameters[0]), *std::move(set), *timeout,
+  put_query_set(gateway, std::move(call.path_parameters[0]), *std::move(set), *client,
                 make_epoch_callback(std::move(responder)));
 }
 
 void handle_get(Gateway& gateway, RouteCall& call, HttpResponder responder) {
-  fetch_query_sets(gateway, call, kDefaultLookupTimeout, std::move(responder),
-                   [name = call.path_parameters[0]](const QuerySetTablePtr& table, Duration,
-                                                    HttpResponder reply) {
-                     const QuerySetPtr set = find_query_set(table, name);
-                     set ? reply.send_json(format_query_set(*set))
-                         : reply.send_error(make_unknown_query_set_error(name));
-                   });
+  fetch_query_sets(
+      gateway, call, std::move(responder),
+      [name = call.path_parameters[0]](const QuerySetTablePtr& table, HttpResponder reply) {
+        const QuerySetPtr set = find_query_set(table, name);
+        set ? reply.send_json(format_query_set(*set))
+            : reply.send_error(make_unknown_query_set_error(name));
+      });
 }
 
 void handle_list(Gateway& gateway, RouteCall& call, HttpResponder responder) {
-  fetch_query_sets(gateway, call, kDefaultLookupTimeout, std::move(responder),
-                   [](const QuerySetTablePtr& table, Duration, HttpResponder reply) {
+  fetch_query_sets(gateway, call, std::move(responder),
+                   [](const QuerySetTablePtr& table, HttpResponder reply) {
                      reply.send_json(format_query_set_list(table ? *table : QuerySetTable()));
                    });
 }
 
 void handle_delete(Gateway& gateway, RouteCall& call, HttpResponder responder) {
-  fetch_query_sets(gateway, call, kDefaultWriteTimeout, std::move(responder),
-                   [&gateway, name = call.path_parameters[0]](
-                       const QuerySetTablePtr& table, Duration timeout, HttpResponder reply) {
-                     if (!find_query_set(table, name))
-                       return reply.send_error(make_unknown_query_set_error(name));
-                     gateway.submit_command(UpdateMetadata{{make_query_set_update(name, nullptr)}},
-                                            timeout, make_epoch_callback(std::move(reply)));
-                   });
+  const Result<ClientCommand> client = parse_client_command(call.request, responder);
+  if (!client) return responder.send_error(client.get_error());
+  delete_query_set(gateway, call.path_parameters[0], *client,
+                   make_epoch_callback(std::move(responder)));
 }
 
 }  // namespace

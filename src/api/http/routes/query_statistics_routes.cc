@@ -1,6 +1,8 @@
 // GET and DELETE /v1/query-statistics.
+#include "api/http/routes/command_parameters.h"
 #include "api/http/routes/routes.h"
 #include "base/json_writer.h"
+#include "gateway/commands/command_runner.h"
 #include "gateway/scorer/query_statistics.h"
 #include "gateway/scorer/statistics_collector.h"
 
@@ -40,25 +42,46 @@ std::string format_statistics(const ClusterQueryStatistics& statistics) {
   return body;
 }
 
-void handle_statistics(Gateway& gateway, RouteCall& call, HttpResponder responder) {
+void send_statistics(Gateway& gateway, bool resets, HttpResponder responder) {
+  gateway.get_statistics_collector().gather_statistics(
+      resets, [responder = std::move(responder)](const ClusterQueryStatistics& statistics) mutable {
+        responder.send_json(format_statistics(statistics));
+      });
+}
+
+void handle_get(Gateway& gateway, RouteCall& call, HttpResponder responder) {
   if (!call.request.query.empty()) {
     return responder.send_error(
         make_error(ErrorCode::kInvalidRequest, "this route takes no URL parameters"));
   }
-  gateway.get_statistics_collector().gather_statistics(
-      call.request.method == "DELETE",
-      [responder = std::move(responder)](const ClusterQueryStatistics& statistics) mutable {
-        responder.send_json(format_statistics(statistics));
+  send_statistics(gateway, false, std::move(responder));
+}
+
+// The statistics are in the gateways' memory, so only a reset with a condition needs a leader.
+void handle_reset(Gateway& gateway, RouteCall& call, HttpResponder responder) {
+  const Result<ClientCommand> client = parse_client_command(call.request, responder);
+  if (!client) return responder.send_error(client.get_error());
+  if (!client->has_epoch()) return send_statistics(gateway, true, std::move(responder));
+  const auto is_first_copy = std::make_shared<bool>(false);
+  gateway.get_commands().run_command(
+      {std::string(kStatisticsSubject), *client,
+       [is_first_copy] {
+         *is_first_copy = true;
+         return PreparedCommand{UpdateMetadata()};
+       }},
+      [&gateway, is_first_copy,
+       responder = std::move(responder)](const Result<Epoch>& epoch) mutable {
+        if (!epoch) return responder.send_error(epoch.get_error());
+        send_statistics(gateway, *is_first_copy, std::move(responder));
       });
 }
 
 }  // namespace
 
 void add_query_statistics_routes(Router& router, Gateway& gateway) {
-  for (const char* method : {"GET", "DELETE"}) {
-    router.add_route({method, "/v1/query-statistics", AccessRole::kAdmin,
-                      bind_gateway(handle_statistics, gateway)});
-  }
+  const std::string path = "/v1/query-statistics";
+  router.add_route({"GET", path, AccessRole::kAdmin, bind_gateway(handle_get, gateway)});
+  router.add_route({"DELETE", path, AccessRole::kAdmin, bind_gateway(handle_reset, gateway)});
 }
 
 }  // namespace epochgraph

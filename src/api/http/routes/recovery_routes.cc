@@ -1,6 +1,8 @@
 // POST /v1/recovery/positions: the operator states the positions that a recovery could not prove.
+#include "api/http/routes/command_parameters.h"
 #include "api/http/routes/restore_routes.h"
 #include "api/http/routes/routes.h"
+#include "gateway/commands/command_runner.h"
 #include "gateway/view/epoch_timeline.h"
 #include "gateway/view/restore_state.h"
 #include "kafka/state/source_records.h"
@@ -78,26 +80,18 @@ Confirmation parse_confirmation(std::string_view body, const EpochTimeline& time
 }
 
 void confirm_positions(Gateway& gateway, RouteCall& call, HttpResponder responder) {
-  const Result<Duration> timeout = parse_timeout_parameter(call.request, kDefaultWriteTimeout);
-  if (!timeout) return responder.send_error(timeout.get_error());
-  const auto get_timeout = [&gateway, deadline = gateway.get_loop().get_time() + *timeout] {
-    return std::max(deadline - gateway.get_loop().get_time(), Duration());
+  const Result<ClientCommand> client = parse_client_command(call.request, responder);
+  if (!client) return responder.send_error(client.get_error());
+  auto prepare_command = [&gateway, body = std::move(call.request.body)] {
+    return catch_error([&] {
+      Confirmation confirmation = parse_confirmation(body, gateway.get_timeline());
+      return PreparedCommand{.command = std::move(confirmation.metadata),
+                             .first_step = std::move(confirmation.positions)};
+    });
   };
-  gateway.fetch_catalog(*timeout, [&gateway, get_timeout, body = std::move(call.request.body),
-                                   reply = make_epoch_callback(std::move(responder))](
-                                      const Result<CatalogPtr>& catalog) mutable {
-    if (!catalog) return reply(catalog.get_error());
-    Result<Confirmation> confirmation =
-        catch_error([&] { return parse_confirmation(body, gateway.get_timeline()); });
-    if (!confirmation) return reply(confirmation.get_error());
-    gateway.submit_command(std::move(confirmation->positions), get_timeout(),
-                           [&gateway, get_timeout, metadata = std::move(confirmation->metadata),
-                            reply = std::move(reply)](const Result<Epoch>& epoch) mutable {
-                             if (!epoch) return reply(epoch);
-                             gateway.submit_command(std::move(metadata), get_timeout(),
-                                                    std::move(reply));
-                           });
-  });
+  gateway.get_commands().run_command(
+      {std::string(kRecoverySubject), *client, std::move(prepare_command)},
+      make_epoch_callback(std::move(responder)));
 }
 
 }  // namespace

@@ -31,6 +31,9 @@ struct RestoreRequest {
   std::string schema_json;
   // Until its backup is verified, a restore does not replace another one.
   TrailingField<bool> is_unverified;
+  // From cluster version 5 on; requires `is_unverified`. The backup replaces these sets. The
+  // cluster's other sets must stay valid under its schema.
+  TrailingField<std::vector<std::string>> query_set_names;
 };
 
 // The body of POST /v1/restore/records.

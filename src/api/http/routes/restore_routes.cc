@@ -1,10 +1,13 @@
 #include "api/http/routes/restore_routes.h"
 
 #include "api/http/routes/binary_body.h"
+#include "api/http/routes/command_parameters.h"
 #include "api/http/routes/restore_messages.h"
 #include "api/http/routes/routes.h"
 #include "base/text.h"
+#include "gateway/commands/command_runner.h"
 #include "gateway/ingest/leader_submitter.h"
+#include "gateway/scorer/query_set_checks.h"
 #include "kafka/state/source_backup.h"
 #include "model/record_validation.h"
 #include "model/schema_json.h"
@@ -112,8 +115,33 @@ Status send_status(RestoreCall& call) {
   return {};
 }
 
-Status begin_restore(RestoreCall& call) {
-  const Result<RestoreRequest> request = decode_binary_body<RestoreRequest>(call.body);
+// Makes `prepared` fail if the backup's schema would break a query set that the backup lacks.
+void add_query_set_check(const Gateway& gateway, const Schema& backup_schema,
+                         const std::vector<std::string>& replaced_names,
+                         PreparedCommand& prepared) {
+  const QuerySetTablePtr current_table = gateway.get_timeline().get_query_sets();
+  if (!current_table) return;
+  QuerySetTable table = *current_table;
+  for (const std::string& name : replaced_names) table.sets.erase(name);
+  if (table.sets.empty()) return;
+  Catalog restored = *gateway.get_catalog();
+  restored.schema = backup_schema;
+  restored.replicated_properties.clear();
+  restored.promoted_property.reset();
+  prepared.check = [table = std::move(table), current = gateway.get_catalog(),
+                    restored = std::make_shared<const Catalog>(std::move(restored)),
+                    settings = gateway.get_settings().query]() -> Status {
+    const Status status = check_sets_stay_valid(table, current, restored, settings);
+    if (status) return {};
+    return make_error(ErrorCode::kInvalidSchema,
+                      "the backup's schema replaces the cluster's, and {}",
+                      status.get_error().message);
+  };
+}
+
+Result<PreparedCommand> prepare_restore_start(const Gateway& gateway, std::string_view body) {
+  const EpochTimeline& timeline = gateway.get_timeline();
+  const Result<RestoreRequest> request = decode_binary_body<RestoreRequest>(body);
   RETURN_IF_ERROR(request);
   const RestoreRecord& record = request->record;
   if (!is_restore_stream(record.stream) || record.stream == kRestoreCompletionStream ||
@@ -124,17 +152,17 @@ Status begin_restore(RestoreCall& call) {
   const Result<Schema> schema =
       request->schema_json.empty() ? Schema() : parse_schema_json(request->schema_json);
   RETURN_IF_ERROR(schema);
-  RETURN_IF_ERROR(check_cluster_is_empty(call.timeline, *request, *schema));
-  const std::optional<RestoreRecord> current = find_restore_record(call.timeline);
+  RETURN_IF_ERROR(check_cluster_is_empty(timeline, *request, *schema));
+  const std::optional<RestoreRecord> current = find_restore_record(timeline);
   UpdateMetadata command{{{make_restore_schema_key(record.stream), compute_schema_digest(*schema)}},
-                         make_restore_condition(call.timeline)};
+                         make_restore_condition(timeline)};
   if (current && current->stream == record.stream) {
     // Another run may already have raised the epoch to the recorded first_epoch.
     const MetadataUpdate record_update = make_restore_update(current);
     command.updates.push_back(record_update);
     command.updates.push_back({make_run_key(record), record_update.value});
     // A run that began on 0.2.0 has no key.
-    if (!find_run_key(call.timeline, record.stream)) {
+    if (!find_run_key(timeline, record.stream)) {
       command.updates.push_back({make_run_key(*current), record_update.value});
     }
   } else {
@@ -144,8 +172,24 @@ Status begin_restore(RestoreCall& call) {
       command.updates.push_back(record_update);
     }
   }
-  call.submit_command(std::move(command));
-  return {};
+  PreparedCommand prepared{std::move(command)};
+  if (const auto& names = request->query_set_names.value;
+      names && (!current || current->stream != record.stream))
+    add_query_set_check(gateway, *schema, *names, prepared);
+  return prepared;
+}
+
+void begin_restore(Gateway& gateway, RouteCall& call, HttpResponder responder) {
+  const Result<ClientCommand> client = parse_client_command(call.request, responder);
+  if (!client) return responder.send_error(client.get_error());
+  gateway.get_commands().run_command({.subject = std::string(kRestoreSubject),
+                                      .client = *client,
+                                      .prepare_command =
+                                          [&gateway, body = std::move(call.request.body)] {
+                                            return prepare_restore_start(gateway, body);
+                                          },
+                                      .dependency_prefix = std::string(kQuerySetSubjectPrefix)},
+                                     make_epoch_callback(std::move(responder)));
 }
 
 // If the record's last run is cancelled, removes the record or replaces it with another run's.
@@ -168,35 +212,39 @@ Status release_restore_record(RestoreCall& call) {
 
 // The body is "STREAM/FIRST_EPOCH" to cancel that run, a stream to cancel one of its runs, or empty
 // to cancel all. The run's key is removed first, so the last of concurrent cancellations sees none.
-Status cancel_restore(RestoreCall& call) {
-  if (!call.timeline.get_streams().empty()) {
+Result<PreparedCommand> prepare_cancellation(const EpochTimeline& timeline,
+                                             const std::string& body) {
+  if (!timeline.get_streams().empty()) {
     return make_error(kInvalid, "a restore cannot be cancelled once the cluster has data");
   }
-  if (const auto& load = call.timeline.get_newest_catalog()->load;
+  if (const auto& load = timeline.get_newest_catalog()->load;
       load && is_restore_stream(load->stream)) {
     return make_error(kInvalid, "a restore cannot be cancelled before its bulk load is aborted");
   }
   UpdateMetadata command;
-  if (call.body.empty()) {
-    for (const auto& [key, value] :
-         call.timeline.get_metadata().find_entries(kPendingRestorePrefix)) {
+  if (body.empty()) {
+    for (const auto& [key, value] : timeline.get_metadata().find_entries(kPendingRestorePrefix)) {
       command.updates.push_back({key});
     }
   } else {
-    command.updates.push_back({find_run_key(call.timeline, call.body)
-                                   .value_or(std::string(kPendingRestorePrefix) + call.body)});
+    command.updates.push_back(
+        {find_run_key(timeline, body).value_or(std::string(kPendingRestorePrefix) + body)});
   }
-  if (command.updates.empty()) return release_restore_record(call);
-  call.gateway.submit_command(
-      std::move(command), call.timeout,
-      [&gateway = call.gateway, deadline = call.gateway.get_loop().get_time() + call.timeout,
-       body = std::move(call.body),
-       responder = std::move(call.responder)](const Result<Epoch>& epoch) mutable {
+  return PreparedCommand{std::move(command)};
+}
+
+void cancel_restore(Gateway& gateway, RouteCall& call, HttpResponder responder) {
+  const Result<ClientCommand> client = parse_client_command(call.request, responder);
+  if (!client) return responder.send_error(client.get_error());
+  const std::string& body = call.request.body;
+  gateway.get_commands().run_command(
+      {std::string(kRestoreSubject), *client,
+       [&gateway, body] { return prepare_cancellation(gateway.get_timeline(), body); }},
+      [&gateway, deadline = gateway.get_loop().get_time() + client->timeout, body,
+       responder = std::move(responder)](const Result<Epoch>& epoch) mutable {
         if (!epoch) return responder.send_error(epoch.get_error());
-        run_synchronized(release_restore_record, gateway, deadline, std::move(body),
-                         std::move(responder));
+        run_synchronized(release_restore_record, gateway, deadline, body, std::move(responder));
       });
-  return {};
 }
 
 Status load_records(RestoreCall& call) {
@@ -308,8 +356,10 @@ void add_restore_routes(Router& router, Gateway& gateway) {
     router.add_route({method, path, AccessRole::kAdmin, bind_synchronized(handler, gateway)});
   };
   add_route("GET", "/v1/restore", send_status);
-  add_route("PUT", "/v1/restore", begin_restore);
-  add_route("DELETE", "/v1/restore", cancel_restore);
+  router.add_route(
+      {"PUT", "/v1/restore", AccessRole::kAdmin, bind_gateway(begin_restore, gateway)});
+  router.add_route(
+      {"DELETE", "/v1/restore", AccessRole::kAdmin, bind_gateway(cancel_restore, gateway)});
   add_route("POST", "/v1/restore/records", load_records);
   add_route("POST", "/v1/restore/positions", advance_positions);
   add_route("POST", "/v1/restore/sources", load_source_metadata);

@@ -12,6 +12,8 @@ class ForwardingSink final : public ResponseSink {
   ForwardingSink(EventLoop& loop, HttpResponder responder)
       : loop_(loop), responder_(std::move(responder)) {}
 
+  InputEndFlag get_input_end_flag() const override { return input_end_flag_; }
+
   void complete_request(std::uint64_t /*request_index*/, const HttpResponse& head,
                         std::string_view body) override {
     loop_.post_task(
@@ -23,6 +25,7 @@ class ForwardingSink final : public ResponseSink {
  private:
   EventLoop& loop_;
   HttpResponder responder_;
+  const InputEndFlag input_end_flag_ = responder_.get_input_end_flag();
 };
 
 RouteHandler make_forwarding_handler(EventLoop& loop, const Route& route, EventLoop& main_loop) {

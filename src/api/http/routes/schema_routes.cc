@@ -1,6 +1,8 @@
-// PUT and GET /v1/schema.
+// PUT and GET /v1/schema, and GET /v1/epoch.
+#include "api/http/routes/command_parameters.h"
 #include "api/http/routes/routes.h"
-#include "gateway/scorer/query_set_checks.h"
+#include "gateway/commands/schema_command.h"
+#include "gateway/view/epoch_timeline.h"
 #include "model/schema_json.h"
 
 namespace epochgraph {
@@ -23,16 +25,17 @@ Result<SchemaConsent> parse_consent(const UrlParameters& parameters) {
 
 void handle_put_schema(Gateway& gateway, RouteCall& call, HttpResponder responder) {
   const Result<UrlParameters> parameters = UrlParameters::parse_request(
-      call.request, {"timeout_ms", "allow_removal", "allow_data_loss"});
+      call.request,
+      {"timeout_ms", "allow_removal", "allow_data_loss", "command_id", "command_epoch"});
   if (!parameters) return responder.send_error(parameters.get_error());
-  const Result<Duration> timeout = parameters->get_timeout(kDefaultWriteTimeout);
-  if (!timeout) return responder.send_error(timeout.get_error());
+  const Result<ClientCommand> client = parse_client_command(*parameters, responder);
+  if (!client) return responder.send_error(client.get_error());
   const Result<SchemaConsent> consent = parse_consent(*parameters);
   if (!consent) return responder.send_error(consent.get_error());
   Result<Schema> schema = parse_schema_json(call.request.body);
   if (!schema) return responder.send_error(schema.get_error());
-  put_schema_keeping_query_sets(gateway, {*std::move(schema), *consent}, *timeout,
-                                make_epoch_callback(std::move(responder)));
+  put_schema(gateway, {*std::move(schema), *consent}, *client,
+             make_epoch_callback(std::move(responder)));
 }
 
 void handle_get_schema(Gateway& gateway, RouteCall& call, HttpResponder responder) {
@@ -51,9 +54,19 @@ void handle_get_schema(Gateway& gateway, RouteCall& call, HttpResponder responde
   });
 }
 
+void handle_get_epoch(Gateway& gateway, RouteCall& call, HttpResponder responder) {
+  const Result<Duration> timeout = parse_timeout_parameter(call.request, kDefaultLookupTimeout);
+  if (!timeout) return responder.send_error(timeout.get_error());
+  gateway.fetch_catalog(*timeout, [&gateway, reply = make_epoch_callback(std::move(responder))](
+                                      const Result<CatalogPtr>& catalog) mutable {
+    catalog ? reply(gateway.get_timeline().get_newest_epoch()) : reply(catalog.get_error());
+  });
+}
+
 }  // namespace
 
 void add_schema_routes(Router& router, Gateway& gateway) {
+  router.add_route({"GET", "/v1/epoch", AccessRole::kAny, bind_gateway(handle_get_epoch, gateway)});
   router.add_route(
       {"PUT", "/v1/schema", AccessRole::kAdmin, bind_gateway(handle_put_schema, gateway)});
   router.add_route(

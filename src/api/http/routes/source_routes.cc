@@ -5,6 +5,7 @@
 #include <absl/strings/numbers.h>
 #include <simdjson.h>
 
+#include "api/http/routes/command_parameters.h"
 #include "api/http/routes/routes.h"
 #include "kafka/kafka_sources.h"
 #include "kafka/mapping/mapping_migration.h"
@@ -203,32 +204,12 @@ Status handle_get_source(KafkaSources& sources, RouteCall& call, HttpResponder& 
   return {};
 }
 
-// Returns the identity and the timeout.
-Result<std::pair<CommandIdentity, Duration>> parse_command_parameters(const HttpRequest& request) {
-  const Result<UrlParameters> parameters =
-      UrlParameters::parse_request(request, {"command_id", "command_epoch", "timeout_ms"});
-  RETURN_IF_ERROR(parameters);
-  const Result<Duration> timeout = parameters->get_timeout(kDefaultWriteTimeout);
-  RETURN_IF_ERROR(timeout);
-  CommandIdentity command;
-  if (!absl::SimpleAtoi(std::string(parameters->get_text("command_id", "0")), &command.id) ||
-      !absl::SimpleAtoi(std::string(parameters->get_text("command_epoch", "0")),
-                        &command.epoch.value) ||
-      (command.id == 0) != (command.epoch == Epoch())) {
-    return make_error(
-        ErrorCode::kInvalidRequest,
-        "command_id and command_epoch must both be positive integers, or both absent");
-  }
-  return std::pair(command, *timeout);
-}
-
 Status handle_put_source(KafkaSources& sources, RouteCall& call, HttpResponder& responder) {
-  const auto parameters = parse_command_parameters(call.request);
-  RETURN_IF_ERROR(parameters);
-  const auto [command, timeout] = *parameters;
+  const Result<ClientCommand> client = parse_client_command(call.request, responder);
+  RETURN_IF_ERROR(client);
   Result<SourceDefinition> definition = parse_source_definition(call.request.body);
   RETURN_IF_ERROR(definition);
-  sources.registry.put_source(call.path_parameters[0], *std::move(definition), command, timeout,
+  sources.registry.put_source(call.path_parameters[0], *std::move(definition), *client,
                               make_epoch_callback(std::move(responder)));
   return {};
 }
@@ -276,22 +257,20 @@ Result<MessagePosition> parse_message_position(std::string_view json) {
 }
 
 Status handle_skip(KafkaSources& sources, RouteCall& call, HttpResponder& responder) {
-  const auto parameters = parse_command_parameters(call.request);
-  RETURN_IF_ERROR(parameters);
-  const auto [command, timeout] = *parameters;
+  const Result<ClientCommand> client = parse_client_command(call.request, responder);
+  RETURN_IF_ERROR(client);
   const Result<MessagePosition> position = parse_message_position(call.request.body);
   RETURN_IF_ERROR(position);
-  sources.registry.skip_message(call.path_parameters[0], *position, command, timeout,
+  sources.registry.skip_message(call.path_parameters[0], *position, *client,
                                 make_epoch_callback(std::move(responder)));
   return {};
 }
 
 template <auto Remove>
 Status handle_delete(KafkaSources& sources, RouteCall& call, HttpResponder& responder) {
-  const auto parameters = parse_command_parameters(call.request);
-  RETURN_IF_ERROR(parameters);
-  const auto [command, timeout] = *parameters;
-  (sources.registry.*Remove)(call.path_parameters[0], command, timeout,
+  const Result<ClientCommand> client = parse_client_command(call.request, responder);
+  RETURN_IF_ERROR(client);
+  (sources.registry.*Remove)(call.path_parameters[0], *client,
                              make_epoch_callback(std::move(responder)));
   return {};
 }

@@ -1,0 +1,74 @@
+"""Requests that wait in a paused gateway. tests/simulation/late_command_test.cc has every route."""
+
+import json
+import signal
+import socket
+import time
+from pathlib import Path
+from typing import Callable
+
+import pytest
+
+from harness.client import Client
+from harness.cluster import Cluster
+from harness.commands import start_command
+from harness.events import upsert_edge
+from harness.holding_proxy import HoldingProxy
+
+LABELS = {"A": {"id": "int"}}
+SET_PATH = "/v1/query-sets/checkout"
+
+
+@pytest.fixture(scope="module")
+def cluster(start_module_cluster: Callable[..., Cluster]) -> Cluster:
+    return start_module_cluster(partitions=1, replicas=1, sequencers=1, gateways=2)
+
+
+def make_query_set(version: int) -> dict:
+    return {"queries": [{"query": f"RETURN {version}"}]}
+
+
+def send_and_end_output(connection: socket.socket, query_set: dict) -> None:
+    body = json.dumps(query_set)
+    head = f"PUT {SET_PATH} HTTP/1.1\r\nHost: localhost\r\nContent-Length: {len(body)}\r\n\r\n"
+    connection.sendall((head + body).encode())
+    connection.shutdown(socket.SHUT_WR)
+
+
+def connect_socket(client: Client) -> socket.socket:
+    host, port = client.address.split(":")
+    return socket.create_connection((host, int(port)), timeout=60)
+
+
+def test_abandoned_request_without_a_condition_is_refused(cluster: Cluster) -> None:
+    paused_id, client = cluster.get_nodes("gateway")[0]["id"], cluster.create_client(1)
+    # The end of a client's output alone is no reason for a refusal.
+    with connect_socket(cluster.create_client(0)) as connection:
+        send_and_end_output(connection, make_query_set(0))
+        assert connection.makefile().readline().split()[1] == "200"
+    with connect_socket(cluster.create_client(0)) as connection:
+        cluster.signal_nodes([paused_id], signal.SIGSTOP)
+        try:
+            time.sleep(1)
+            send_and_end_output(connection, make_query_set(1))
+            client.send_request("PUT", SET_PATH, make_query_set(2)).get_success_body()
+        finally:
+            cluster.signal_nodes([paused_id], signal.SIGCONT)
+        assert connection.makefile().readline().split()[1] == "409"
+    assert client.send_request("GET", SET_PATH).body == make_query_set(2)
+
+
+def test_retry_of_the_command_line_keeps_later_data(cluster: Cluster, tmp_path: Path) -> None:
+    client = cluster.create_client(1)
+    client.put_schema({"nodes": {"A": {"id": "int", "props": {"note": "string"}}}})
+    path = tmp_path / "schema.json"
+    path.write_text(json.dumps({"nodes": LABELS}))
+    with HoldingProxy(client.address, "/v1/schema", 0) as proxy:
+        urls = f"{proxy.url},{cluster.get_url(0)}"
+        process = start_command("schema", path, "--allow-data-loss", "--url", urls)
+        proxy.wait_for_held_reply()
+        client.put_schema({"nodes": LABELS, "edges": {"PAID": {"endpoints": [["A", "A"]]}}})
+        client.append_events([upsert_edge("PAID", ("A", 1), ("A", 2))])
+        proxy.drop_held_replies()
+        assert "epoch" in process.communicate(timeout=60)[0]
+    assert client.fetch_rows("MATCH ()-[p:PAID]->() RETURN count(p)") == [[1]]
