@@ -20,3 +20,7 @@ Both tests of `EdgeTimeTest` failed before. The leader decodes nothing otherwise
 whose clocks are a year ahead and that receives an edge of the present, and a cluster with right clocks, a year later, that receives the same edge as a backfill.
 Their inputs are identical. The second must accept the edge and hide it, so the first does too. Showing it after the correction would need an epoch time
 that decreases, and refusing it would break every replay and import of a history that is longer than a TTL.
+
+**Third fix.** The project's records noted that this loss was also silent. The reply of a stream now has `expired_count` if it is not 0, and the metric `replica_expired_upserts_total`
+counts such edges from every kind of client, except bulk loads. Each costs one comparison per upsert of an edge with a `ttl`. `test_edges_that_are_expired_on_arrival_are_counted` shows both.
+The records also proposed that the first schema change compare the client's clock. That was not built: a request carries no time, and the command could not tell which clock is wrong.

@@ -208,6 +208,7 @@ PartitionStatistics Partition::get_statistics() const {
       .tombstone_count = store.tombstones.get_size(),
       .applied_record_count = components_->applier.get_record_count(),
       .suppressed_event_count = components_->applier.get_suppressed_count(),
+      .expired_half_count = components_->applier.get_expired_half_count(),
       .graph_bytes = store.arena.get_reserved_bytes(),
       .graph_used_bytes = store.arena.get_used_bytes(),
       .version_bytes = store.log.get_reserved_bytes() + store.node_history.index.estimate_bytes() +

@@ -36,6 +36,7 @@ struct PartitionStatistics {
   std::uint64_t tombstone_count = 0;
   std::uint64_t applied_record_count = 0;    // Since this object was created.
   std::uint64_t suppressed_event_count = 0;  // Likewise. Only one partition counts an event.
+  std::uint64_t expired_half_count = 0;      // Likewise. Already expired when an upsert wrote them.
   std::uint64_t graph_bytes = 0;             // Reserved for nodes and edges, free space included.
   std::uint64_t graph_used_bytes = 0;
   std::uint64_t version_bytes = 0;

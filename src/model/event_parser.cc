@@ -6,6 +6,7 @@
 #include <bit>
 #include <span>
 
+#include "model/edge_expiry.h"
 #include "model/former_name_resolver.h"
 #include "model/json_fields.h"
 #include "model/record.h"
@@ -323,13 +324,14 @@ void append_event_record(const Record& record, const Schema& schema, EventBatch&
   if (is_upsert(record.operation)) {
     check_new_ids(record, schema);
     check_required_properties(record, schema, keeps_ttl);
+    batch.expired_count += is_expired_edge(record, schema, batch.read_time) ? 1 : 0;
   }
   encode_event(record, schema, batch);
 }
 
 Result<EventBatch> parse_event_lines(std::string_view body, const Schema& schema,
-                                     std::uint64_t accepted_seq) {
-  EventBatch batch;
+                                     std::uint64_t accepted_seq, TimestampMs read_time) {
+  EventBatch batch{.read_time = read_time};
   batch.records.reserve(body.size() / 3);
   DocumentParser parser;
   std::int64_t line_number = 0;

@@ -18,13 +18,17 @@ struct EventBatch {
   std::uint32_t event_count = 0;
   std::string records;  // A record sequence with one record per event, noop included.
   std::vector<AlternativeHash> alternative_hashes;  // By increasing seq.
+  // The new upserts of edges whose ttl has ended at `read_time`.
+  std::uint32_t expired_count = 0;
+  TimestampMs read_time = kMinTimestampMs;
 };
 
 // Parses a JSON Lines request body. Fails with kInvalidEvent and the field "line". The stream has
 // accepted the events up to `accepted_seq`, so these need only conform to a predecessor of
 // `schema`, and their records must only be compared, never applied.
 Result<EventBatch> parse_event_lines(std::string_view body, const Schema& schema,
-                                     std::uint64_t accepted_seq = 0);
+                                     std::uint64_t accepted_seq = 0,
+                                     TimestampMs read_time = kMinTimestampMs);
 
 // Parses a message of a source: one event or an array of events, without seq.
 Result<EventBatch> parse_event_message(std::string_view message, const Schema& schema);

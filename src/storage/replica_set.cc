@@ -155,6 +155,8 @@ void ReplicaSet::append_samples(MetricSamples& samples) const {
     append_sample("index_bytes", "Memory of property indexes.", statistics.index_bytes);
     append_sample("suppressed_events_total", "Upserts that named a suppressed node.",
                   statistics.suppressed_event_count, MetricType::kCounter);
+    append_sample("expired_upserts_total", "Half-edges whose ttl had ended when they were written.",
+                  statistics.expired_half_count, MetricType::kCounter);
     append_sample("applied_records_total", "Records applied.", statistics.applied_record_count,
                   MetricType::kCounter);
   }

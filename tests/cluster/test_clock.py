@@ -177,8 +177,9 @@ def test_checkouts_and_exports_follow_the_clocks_after_a_power_cut(
         assert body["skipped_count"] == skipped_count
 
     run_command("export", "--url", cluster.get_url(), "--to", tmp_path / "export")
-    files = json.loads((tmp_path / "export/manifest.json").read_text())["files"]
-    assert [file["row_count"] for file in files if "type" in file] == [1]
+    manifest = json.loads((tmp_path / "export/manifest.json").read_text())
+    assert [file["row_count"] for file in manifest["files"] if "type" in file] == [1]
+    assert parse_timestamp(manifest["unconfirmed_time"]) > get_time_ms(5 * HOUR_S)
 
     # The restored cluster has the true time, which is six hours before that of the request.
     run_command("backup", "--url", cluster.get_url(), "--to", tmp_path / "backup")
@@ -264,3 +265,15 @@ def test_epoch_time_far_ahead_of_the_clocks_drops_no_new_edge(
     edge = upsert_edge("E", ("A", 1), ("A", 2), at=get_time_ms(-YEAR_S))
     error = client.post_events("s", [edge], 1).body["error"]
     assert error["code"] == "UNAVAILABLE" and "expire early" in error["message"]
+
+
+def test_edges_that_are_expired_on_arrival_are_counted(
+    start_cluster: Callable[..., Cluster],
+) -> None:
+    client = start_cluster(partitions=1, replicas=1).create_client()
+    client.put_schema(SCHEMA)
+    live_edges = [upsert_edge("E", ("A", 1), ("A", 2), at=at) for at in (get_time_ms(), None)]
+    assert "expired_count" not in client.append_events(live_edges)
+    expired_edge = upsert_edge("E", ("A", 1), ("A", 3), at=get_time_ms(-YEAR_S))
+    assert client.append_events([expired_edge, *live_edges])["expired_count"] == 1
+    wait_until(lambda: sum(client.fetch_metric("replica_expired_upserts_total")) == 2, "the count")

@@ -37,6 +37,7 @@ struct StreamProgress {
   std::optional<ReplaySums> replay_sums;  // Of those events.
   // The request's new upserts that name a suppressed node. Absent if it is unknown.
   std::optional<std::uint64_t> suppressed_count;
+  std::uint64_t expired_count = 0;  // See EventBatch.
 };
 
 using StreamCallback = absl::AnyInvocable<void(Result<StreamProgress>)>;

@@ -171,9 +171,13 @@ void Ingester::refuse_job(const JobPtr& job) {
 void Ingester::parse_body(const JobPtr& job) {
   job->catalog = follower_.get_timeline().get_newest_catalog();
   job->accepted_seq = get_stream_progress(job->request.stream).accepted_seq;
-  auto parse_events = [job] {
+  const EpochTimeline& timeline = follower_.get_timeline();
+  const TimestampMs read_time =
+      timeline.has_history() ? timeline.get_newest_entry().get_read_time() : kMinTimestampMs;
+  auto parse_events = [job, read_time] {
     try {
-      job->batch = parse_event_lines(job->request.body, job->catalog->schema, job->accepted_seq);
+      job->batch =
+          parse_event_lines(job->request.body, job->catalog->schema, job->accepted_seq, read_time);
     } catch (const std::bad_alloc&) {
       job->batch =
           make_error(ErrorCode::kThrottled,
@@ -340,6 +344,7 @@ void Ingester::finish_job(Job& job, Result<StreamProgress> result) {
                 job.last_seq, result->accepted_seq, result->acknowledged_seq);
     result->skipped_count = job.skipped_count;
     result->replay_sums = job.replay_sums;
+    result->expired_count = job.batch->expired_count;
   } else {
     const Error& error = result.get_error();
     ++metrics_.ingest_error_counts[get_error_name(error.code)];

@@ -31,6 +31,8 @@ namespace epochgraph {
 struct QuerySetTable;
 
 struct TimelineEntry {
+  TimestampMs get_read_time() const { return timestamp + time_offset_ms; }
+
   Epoch epoch;
   TimestampMs timestamp = 0;
   CatalogPtr catalog;

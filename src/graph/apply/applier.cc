@@ -2,8 +2,8 @@
 
 #include "base/defect.h"
 #include "model/edge_copy.h"
+#include "model/edge_expiry.h"
 #include "model/keyed_delete.h"
-#include "model/ttl_change.h"
 
 namespace epochgraph::graph_internal {
 namespace {
@@ -418,8 +418,12 @@ void Applier::upsert_half(const DecodedRecord& decoded, const HalfEdge& half) {
   count_update(*node, list);
   const RowSpan row = edge_writer_.get_merged_row();
   add_row_to_digest(row, record.edge_type, merger != nullptr);
-  if (!store_.layouts[record.edge_type.value].text_columns.empty())
-    add_to_digest(record.properties, decoded.text_hashes);
+  const RowLayout& layout = store_.layouts[record.edge_type.value];
+  if (!layout.text_columns.empty()) add_to_digest(record.properties, decoded.text_hashes);
+  if (layout.ttl) {
+    const CellFilter filter = layout.make_ttl_filter(next_->timestamp);
+    expired_half_count_ += filter.accepts_cell(row[filter.column]) ? 0 : 1;
+  }
   charge_work(budget_, static_cast<WorkBudget>(row.size() - kLeadingColumnCount));
   if (half.is_mirrored) edge_writer_.mirror_row(half.node, half.list, row);
 }

@@ -44,6 +44,8 @@ class Applier {
   std::uint64_t get_record_count() const { return record_count_; }
   // Each suppressed event is counted by one partition.
   std::uint64_t get_suppressed_count() const { return suppressed_count_; }
+  // The half-edges that had already expired when an upsert wrote them.
+  std::uint64_t get_expired_half_count() const { return expired_half_count_; }
   // See Partition::take_hub_candidates.
   std::vector<HubCandidate> take_hub_candidates();
 
@@ -130,6 +132,7 @@ class Applier {
   WorkBudget budget_ = 0;  // Of the running step.
   std::uint64_t record_count_ = 0;
   std::uint64_t suppressed_count_ = 0;
+  std::uint64_t expired_half_count_ = 0;
   // The half-edge updates of the live owned nodes, and of all; sampled for short lists.
   absl::flat_hash_map<NodeKey, NodeActivity> node_activities_;
   std::uint64_t total_update_count_ = 0;

@@ -3,7 +3,7 @@
 #include <algorithm>
 
 #include "format/position_slice.h"
-#include "model/ttl_change.h"
+#include "model/edge_expiry.h"
 #include "rpc/metadata/unconfirmed_time.h"
 #include "sequencer/feed/position_slicer.h"
 #include "sequencer/leader/load_changes.h"

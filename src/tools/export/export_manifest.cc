@@ -71,6 +71,8 @@ std::string format_export_manifest(const ExportManifest& manifest) {
   writer.write_key("format").write_string(manifest.format);
   writer.write_key("epoch").write_unsigned(manifest.epoch);
   writer.write_key("epoch_time").write_string(manifest.epoch_time);
+  if (!manifest.unconfirmed_time.empty())
+    writer.write_key("unconfirmed_time").write_string(manifest.unconfirmed_time);
   writer.write_key("schema").write_raw(manifest.schema_json).write_key("positions").begin_object();
   for (const auto& [stream, position] : manifest.positions)
     writer.write_key(stream).write_unsigned(position);

@@ -27,6 +27,8 @@ struct ExportManifest {
   std::string schema_json;
   std::vector<std::pair<std::string, std::uint64_t>> positions;
   std::vector<ExportedFile> files;  // Those of nodes first.
+  // The time at which its edges were live, if that is not `epoch_time`. It is only written.
+  std::string unconfirmed_time;
 };
 
 std::string format_export_manifest(const ExportManifest& manifest);

@@ -6,6 +6,7 @@
 
 #include "base/codec.h"
 #include "base/text.h"
+#include "model/edge_expiry.h"
 #include "model/schema_json.h"
 #include "tools/backup/backup_snapshot.h"
 #include "tools/backup/export_pages.h"
@@ -50,15 +51,6 @@ std::optional<TimestampMs> fetch_unconfirmed_time(ApiClient& client, Epoch epoch
       client.send_with_retries({"POST", "/v1/query", format_probe_query(epoch)}, retry_duration)));
   if (!reply["unconfirmed_time"].is_string()) return std::nullopt;
   return get_or_throw(parse_timestamp(get_text(reply["unconfirmed_time"])));
-}
-
-// The pages serve backups too, so they have every edge that is live at epoch time.
-bool is_hidden_from_queries(const Record& edge, const ExportState& state) {
-  const std::optional<TtlDefinition>& ttl = state.schema.get_edge_type(edge.edge_type).ttl;
-  if (!ttl || !state.unconfirmed_time) return false;
-  const auto time = std::ranges::find(edge.properties, ttl->property, &PropertyUpdate::property);
-  return time != edge.properties.end() &&
-         time->value.bits <= *state.unconfirmed_time - ttl->duration_ms;
 }
 
 // Writes the nodes or the edges of one partition, a page per step.
@@ -111,7 +103,9 @@ class SectionExporter {
     Record& record = *element_;
     TableKey key{EdgeTypeId(), record.node.label, LabelId()};
     if (record.is_edge_operation()) {
-      if (is_hidden_from_queries(record, state_)) return;
+      // The pages serve backups too, so they have every edge that is live at epoch time.
+      const std::optional<TimestampMs>& read_time = state_.unconfirmed_time;
+      if (read_time && is_expired_edge(record, state_.schema, *read_time)) return;
       key = {record.edge_type, record.node.label, record.target.label};
       if (!state_.id_texts.resolve_endpoint(record.node) ||
           !state_.id_texts.resolve_endpoint(record.target)) {
@@ -214,6 +208,7 @@ ExportManifest export_newest_epoch(const GraphExportOptions& options, ApiClient&
                           format_declared_schema_json(state.schema),
                           {},
                           std::move(state.files)};
+  if (state.unconfirmed_time) manifest.unconfirmed_time = format_timestamp(*state.unconfirmed_time);
   for (const BackupStream& stream : snapshot.streams)
     manifest.positions.emplace_back(stream.stream, stream.position);
   std::ranges::sort(manifest.files, {}, [](const ExportedFile& file) {

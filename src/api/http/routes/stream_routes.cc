@@ -18,6 +18,8 @@ std::string format_skipped_events(const StreamProgress& progress) {
     text += fmt::format(R"(,"{}":{})", kRequestSumField, sums->request_sum);
     if (sums->stream_sum) text += fmt::format(R"(,"{}":{})", kStreamSumField, *sums->stream_sum);
   }
+  if (progress.expired_count > 0)
+    text += fmt::format(R"(,"expired_count":{})", progress.expired_count);
   return text;
 }
 
