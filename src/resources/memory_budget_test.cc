@@ -40,6 +40,17 @@ TEST_F(MemoryBudgetTest, EarlierPrioritiesHaveLessSpareMemory) {
               testing::ElementsAre(100, 120, 140, 160, 180, 220, 240, 260, 280, 290, 300));
 }
 
+TEST(MemoryFloorTest, EpochsLeaveRoomForTheAllocatorUnderASmallLimit) {
+  const auto compute_floor = [](MemoryPriority priority, std::uint64_t limit_bytes) {
+    return compute_memory_floor(priority, limit_bytes, compute_memory_reserve(limit_bytes, 0));
+  };
+  EXPECT_EQ(compute_floor(kClosingEpoch, 144 * kMebibyte), 9 * kMebibyte);
+  EXPECT_EQ(compute_floor(kClosingEpoch, 240 * kMebibyte), 12 * kMebibyte);
+  EXPECT_EQ(compute_floor(kClosingEpoch, 480 * kMebibyte), 20 * kMebibyte);
+  for (std::uint64_t limit_bytes = 64 * kMebibyte; limit_bytes < 1024 * kMebibyte; limit_bytes *= 2)
+    EXPECT_LT(compute_floor(kClosingEpoch, limit_bytes), compute_floor(kDelete, limit_bytes));
+}
+
 TEST_F(MemoryBudgetTest, PromiseIsVisibleToOtherConsumersUntilItIsReleased) {
   {
     const auto query = budget_.reserve_bytes(kQuery, kQueries, 200 * kMebibyte);

@@ -21,7 +21,7 @@ enum class MemoryPriority : std::uint8_t {
   kDeferrable,      // R/2: indexes at a restart, and upserts that can close without this replica
   kQuery,           // An eighth of the limit, at most 128 MiB, so queries continue on a full node
   kDelete,          // R/4: deletes that the sequencers admit
-  kClosingEpoch,    // R/8: committed epochs, checkpoint loads and replica copies
+  kClosingEpoch,    // R/8, up to 3/16 of a small R: committed epochs, loads and replica copies
   kPurge,           // R/16: the purge of tombstones for which an epoch waits
   kRequest,         // 0: buffers of a request, which may be the delete that frees memory
 };
