@@ -53,7 +53,10 @@ class LimitedCluster:
         return self.cluster.get_node(self.node_id)["pid"]
 
     def limit_growth(self, growth_bytes: int) -> None:
-        self.limit_bytes = compute_limit_bytes(self.get_pid(), growth_bytes)
+        self.set_limit(compute_limit_bytes(self.get_pid(), growth_bytes))
+
+    def set_limit(self, limit_bytes: int) -> None:
+        self.limit_bytes = limit_bytes
         set_memory_limit(self.get_pid(), self.limit_bytes)
         # These events change nothing but node -1, and are charged more than fits.
         events = [upsert_node(("A", -1))] + [delete_edge("WIDE", ("A", -1), ("A", -1))] * 20_000
@@ -164,7 +167,10 @@ def test_hub_delete_writes_no_versions_beyond_the_reserve(start_limited_cluster)
     limited.append_events(
         [upsert_edge("WIDE", ("A", index), ("A", -2), p0=1) for index in range(200_000)]
     )
-    limited.limit_growth(4 * MIB)
+    # This limit is too large for a reserve of a third. Early purges get 32 MiB above 9/8 of it.
+    pid = limited.get_pid()
+    reserve_bytes = 256 * MIB + read_memory_bytes(pid, "VmRSS") // 8
+    limited.set_limit(read_memory_bytes(pid) + reserve_bytes * 9 // 8 + 32 * MIB)
     # The load starts a sweep before the horizon has passed this delete.
     limited.append_events([delete_node(("A", -2))])
 
@@ -288,7 +294,7 @@ def test_wide_edges_leave_no_buffer_in_each_replica(start_limited_cluster) -> No
 
     add_and_delete_edges("NOTED", 1)  # Maps the first region of each replica.
     empty_bytes = read_memory_bytes(limited.get_pid())
-    limited.limit_growth(400 * MIB)
+    limited.limit_growth(200 * MIB)
     add_and_delete_edges("WIDE")
     limited.wait_until(
         lambda: read_memory_bytes(limited.get_pid()) < empty_bytes + 25 * MIB, "release of memory"
