@@ -30,9 +30,12 @@ std::size_t HashedPairSet::find_slot_index(std::int64_t code) const {
   return index < slots_.size() ? index : get_parent_index(index);
 }
 
+void HashedPairSet::create_slots(std::uint64_t entry_count) {
+  slots_.resize(std::min(entry_count / kEntriesPerSlot + 1, kMaxSlotCount));
+}
+
 void HashedPairSet::load_entries(std::span<const Entry> entries) {
-  entry_count_ = entries.size();
-  slots_.resize(std::min(entry_count_ / kEntriesPerSlot + 1, kMaxSlotCount));
+  entry_count_ += entries.size();
   for (auto begin = entries.begin(); begin != entries.end();) {
     const std::size_t index = find_slot_index(begin->code);
     const auto end = std::find_if(begin, entries.end(), [&](const Entry& entry) {

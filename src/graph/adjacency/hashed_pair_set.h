@@ -36,7 +36,9 @@ class HashedPairSet {
     for (const std::int64_t code : codes) prefetch_range(find_slot(code).get_entries_range());
   }
 
-  // Requires an empty set. `entries` are ordered by code and value.
+  // Prepares an empty set for load_entries.
+  void create_slots(std::uint64_t entry_count);
+  // `entries` are ordered by code and value, and their slots are empty.
   void load_entries(std::span<const Entry> entries);
   // These free no branch.
   void add_entry(const Entry& entry);

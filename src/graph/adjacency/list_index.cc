@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "graph/adjacency/edge_branch.h"
+#include "graph/adjacency/index_passes.h"
 #include "graph/store.h"
 
 namespace epochgraph::graph_internal {
@@ -32,10 +33,11 @@ bool has_many_times(const HashedPairSet& index, std::int64_t hash) {
 }
 
 // Removes the entries of the frequent codes from `entries`, which are sorted, and returns those
-// codes.
-std::vector<std::int64_t> remove_frequent_codes(std::vector<PairSet::Entry>& entries) {
+// codes. They are a part of `total_count` entries.
+std::vector<std::int64_t> remove_frequent_codes(std::vector<PairSet::Entry>& entries,
+                                                std::uint64_t total_count) {
   // Hash collisions alone should not cause a second pass over the list.
-  const std::size_t distance = kMaxTimesPerIdHash * (3 + (entries.size() >> kHashBits));
+  const std::size_t distance = kMaxTimesPerIdHash * (3 + (total_count >> kHashBits));
   std::vector<std::int64_t> codes;
   for (std::size_t index = distance; index < entries.size(); ++index) {
     const std::int64_t code = entries[index].code;
@@ -108,23 +110,30 @@ void ListIndex::index_list(Store& store, const NodeRecord& node, const Adjacency
   if (!list.tree.is_branch() || find_index(list.tree) != nullptr) return;
   const EdgeTypeId type = list.get_key().edge_type;
   const RowLayout& layout = store.layouts[type.value];
-  std::vector<PairSet::Entry> entries;
-  if (store.edge_ids[type.value].may_have_timed_keys()) {
-    entries.reserve(list.row_count);
-    visit_keys(list.tree, [&](const EdgeKey& key) {
-      if (key.has_time()) entries.push_back(make_id_entry(key));
-    });
-  }
+  std::uint64_t timed_count = 0;
+  if (store.edge_ids[type.value].may_have_timed_keys())
+    visit_keys(list.tree, [&](const EdgeKey& key) { timed_count += key.has_time() ? 1 : 0; });
   const bool is_long = list.row_count >= get_min_indexed_length(store, node.key, layout);
-  const bool is_in_time_order = 2 * entries.size() >= list.row_count;
+  const bool is_in_time_order = 2 * timed_count >= list.row_count;
   const bool needs_window_index = is_long && !is_in_time_order && is_unordered(list, layout);
-  if (entries.empty() && !needs_window_index) return;
+  if (timed_count == 0 && !needs_window_index) return;
   ListIndex& index = add_index(store, node, list);
-  index.timed_row_count_ = entries.size();
-  index.has_untimed_rows_ = entries.size() < list.row_count;
-  PairSet::sort_by_code(entries, kHashBits);
-  const std::vector<std::int64_t> shared_hashes = remove_frequent_codes(entries);
-  index.by_id_.load_entries(std::exchange(entries, {}));
+  index.timed_row_count_ = timed_count;
+  index.has_untimed_rows_ = timed_count < list.row_count;
+  index.by_id_.create_slots(timed_count);
+  std::vector<std::int64_t> shared_hashes;
+  const auto visit_ids = [&](IndexPasses::EntryVisitor visitor) {
+    if (timed_count == 0) return;
+    visit_keys(list.tree, [&](const EdgeKey& key) {
+      if (key.has_time()) visitor(make_id_entry(key));
+    });
+  };
+  IndexPasses(timed_count, kHashBits)
+      .sort_hashes(visit_ids, [&](std::vector<PairSet::Entry>& entries) {
+        std::ranges::copy(remove_frequent_codes(entries, timed_count),
+                          std::back_inserter(shared_hashes));
+        index.by_id_.load_entries(entries);
+      });
   if (!shared_hashes.empty()) {
     visit_keys(list.tree, [&](const EdgeKey& key) {
       if (key.has_time() &&
@@ -333,29 +342,32 @@ void ListIndex::count_row(EdgeTreeEditor& editor, const EdgeKey& key, int differ
 
 void ListIndex::start_window_index(const AdjacencyList& list) {
   const RowLayout& layout = get_row_layout();
-  std::vector<PairSet::Entry> entries;
-  entries.reserve(list.row_count);
-  visit_rows(list.tree, [&](const EdgeBlock& block, std::size_t index) {
-    const Cell time = block.get_cell(index, layout.time_column);
-    if (const auto entry = WindowIndex::make_entry(layout, block.get_key(index), time))
-      entries.push_back(*entry);
-  });
+  const auto visit_times = [&](IndexPasses::EntryVisitor visitor) {
+    visit_rows(list.tree, [&](const EdgeBlock& block, std::size_t index) {
+      const Cell time = block.get_cell(index, layout.time_column);
+      if (const auto entry = WindowIndex::make_entry(layout, block.get_key(index), time))
+        visitor(*entry);
+    });
+  };
   by_time_ = std::make_unique<WindowIndex>(WindowIndex{
       {store_->arena, store_->log}, RemovalLog<PairSet::Entry>(store_->log.advance_clock())});
-  PairSet::sort_by_code(entries, WindowIndex::kTimeBits);
-  by_time_->entries.load_entries(entries);
+  IndexPasses(list.row_count, WindowIndex::kTimeBits)
+      .sort_codes(visit_times,
+                  [&](const auto& entries) { by_time_->entries.load_entries(entries); });
 }
 
 void ListIndex::start_neighbor_index(const AdjacencyList& list) {
   neighbor_state_ = std::make_unique<NeighborState>();
-  std::vector<PairSet::Entry> entries;
-  entries.reserve(list.row_count);
   visit_keys(list.tree, [&](const EdgeKey& key) {
-    entries.push_back(make_neighbor_entry(key));
     neighbor_state_->foreign_row_count += is_foreign(key) ? 1 : 0;
   });
-  PairSet::sort_by_code(entries, kHashBits);
-  by_neighbor_.load_entries(std::exchange(entries, {}));
+  const auto visit_neighbors = [&](IndexPasses::EntryVisitor visitor) {
+    visit_keys(list.tree, [&](const EdgeKey& key) { visitor(make_neighbor_entry(key)); });
+  };
+  by_neighbor_.create_slots(list.row_count);
+  IndexPasses(list.row_count, kHashBits).sort_hashes(visit_neighbors, [&](const auto& entries) {
+    by_neighbor_.load_entries(entries);
+  });
   compute_row_counts(*list.tree.get_branch());
   neighbor_state_->repeats.emplace(list.tree, store_->log.advance_clock());
   queue_purge();

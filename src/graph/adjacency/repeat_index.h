@@ -43,6 +43,9 @@ class RepeatIndex {
   void reset_start() { start_ = kBeforeAll; }
 
  private:
+  // For one of `pass_count` disjoint sets of neighbors.
+  void add_repeats(EdgeTree tree, std::size_t pass, std::size_t pass_count);
+
   CountedMultiset times_;
   UndoPosition start_;
   std::deque<Change> changes_;

@@ -2,13 +2,11 @@
 
 #include <algorithm>
 
+#include "graph/adjacency/index_passes.h"
 #include "graph/checkpoint/scratch_store.h"
 
 namespace epochgraph::graph_internal {
 namespace {
-
-// ListIndex::index_list sorts two arrays of 16-byte entries, and keeps the packed result.
-constexpr std::uint64_t kListIndexBytesPerRow = 40;
 
 // The number of rows like those of `block` that fill the largest usable size class of the arena.
 std::size_t compute_full_row_count(const EdgeBlock& block, std::size_t max_row_count) {
@@ -98,7 +96,7 @@ void BucketBuilder::add_list(const AdjacencyKey& list, std::size_t row_count,
   encode_blocks(layout, row_count, write_next_row,
                 [&](EdgeBlock* block) { loader_.append_block(block); });
   const BuildMemory::Reservation reservation =
-      memory_.reserve_bytes(layout.time_column != 0 ? row_count * kListIndexBytesPerRow : 0);
+      memory_.reserve_bytes(layout.time_column != 0 ? estimate_index_build_bytes(row_count) : 0);
   loader_.end_list();
 }
 

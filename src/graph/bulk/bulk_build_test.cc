@@ -3,6 +3,7 @@
 #include <absl/strings/escaping.h>
 #include <gtest/gtest.h>
 
+#include "graph/adjacency/index_passes.h"
 #include "graph/test_workload.h"
 #include "model/record_validation.h"
 #include "model/slicer.h"
@@ -142,7 +143,7 @@ BuildMemory make_limited_memory(std::uint64_t max_bytes, std::uint64_t& largest_
 }
 
 TEST(BulkBuildTest, BuildsAHubInPassesThatFitTheMemory) {
-  constexpr std::uint64_t kMaxBytes = 3 << 20;
+  constexpr std::uint64_t kMaxBytes = 4 << 20;
   for (const bool has_wide_ids : {false, true}) {
     PartitionPair pair(make_catalog(kSchema, 1),
                        {make_hub_records(20'000, 40'000, has_wide_ids, 5000),
@@ -164,6 +165,24 @@ TEST(BulkBuildTest, BuildsAHubInPassesThatFitTheMemory) {
     EXPECT_EQ(pair.built.state_hash, hash_graph(pair.expected, kLoadEpoch));
     EXPECT_LE(pair.built.partition->get_statistics().graph_used_bytes, used_bytes * 11 / 10);
     pair.apply_epoch(2, make_hub_records(59'000, 2000, has_wide_ids, 7));
+  }
+}
+
+TEST(BulkBuildTest, IndexesOfSeveralPassesAreComplete) {
+  constexpr std::int64_t kEdgeCount = 530'000;
+  ASSERT_EQ(graph_internal::count_index_passes(kEdgeCount), 2U);
+  const auto catalog = std::make_shared<const Catalog>(make_catalog(kSchema, 1));
+  const std::vector<RunPart> no_parts;
+  const auto replicated = *build_replicated_store(make_input(catalog, 1, 1, no_parts));
+  // Wide ids give indexes of ids and neighbors, and the others an index of times.
+  for (const bool has_wide_ids : {false, true}) {
+    const std::vector<RunPart> parts =
+        split_run(make_hub_records(0, kEdgeCount, has_wide_ids, 1), *catalog)->partitions;
+    const BuiltPartition built =
+        *build_partition(kPartition, make_input(catalog, 1, 1, parts), replicated);
+    const Partition& graph = *built.partition;
+    EXPECT_GT(graph.get_graph_used_bytes() - graph.estimate_checkpoint_bytes(), kEdgeCount);
+    EXPECT_TRUE(get_or_throw(built.partition->verify_indexes(kUnlimitedWork)).is_pass_complete);
   }
 }
 
