@@ -73,7 +73,7 @@ Work that does not fit waits while the node answers queries, and `problems` in t
 | Index build | 9/8 of the reserve | The unfinished index is discarded, and queries scan the label. It is built again once there is more room. |
 | Indexes at a restart or in a copy | Half of the reserve | They are left to an index build. |
 | Next epoch with an upsert, if it can close without this node | Half of the reserve; 7/8 if the process is also a sequencer | The replicas serve the epochs that they have. The rest is for a gateway or sequencer in the process. |
-| Next epoch, checkpoint load, receipt of a replica copy | An eighth of the reserve | The replicas serve the epochs that they have. Tombstones are swept at once. |
+| Next epoch, checkpoint load, receipt of a replica copy | An eighth of the reserve; 12 MiB if that is more, up to 3/16 | The replicas serve the epochs that they have. Tombstones are swept at once. |
 | Catch-up, checkpoint | The disk space of a round of checkpoints | The node writes checkpoints as the horizon advances, and then follows the log again. |
 
 A minority of replicas that waits falls behind, and ingestion goes on. Give such a node more memory,
