@@ -132,3 +132,14 @@ None is written below that version. A field that a message gains is a `TrailingF
 | `identity` | A last line with the log's id |
 | Metadata | `stream-hash-bytes`, `load/activity`, `clock/last_offset`, an offset in `clock/unconfirmed`, `source/recovery/` and `source/unlisted-skips/` |
 | Messages | Types 63 and 69 (capacity), 66 to 68 (hub merges), 86 to 90 (relayed requests) and 112 to 117 (bulk loads); flag 4 of a sub-request (time offset); the usage in `ReadReply` and `ReadDeferred`; bit `0x40` of a scan cursor; a `Schema` with the prefix 4; the site of `AddServer`; the sections and offers of a transfer; server 0 as the source of a copy |
+
+### Additions of cluster version 5
+
+None is written below that version.
+
+| Data | Addition |
+| --- | --- |
+| Log entry, version 5 | The requests whose time follows the sequencers' wall clocks (`StoredWallTimeRequests`), at its end |
+| Snapshot, version 5 | The time ranges of forgotten requests, and the kind of each group of request ids |
+| Metadata | The earlier commands of each subject under `command/` and `source/command/` (`src/rpc/metadata/command_history.cc`); a list of ranges in `backup-request-time` |
+| Messages | The condition of `SubmitCommand`; `recorded_closed_epoch` in the reply to a probe |

@@ -42,7 +42,6 @@ def test_quick_start_finds_the_shared_device(cluster):
     assert re.search(r"shared.*true", output, re.S)
 
 
-@pytest.mark.skipif(SOURCE_TREE != REPOSITORY, reason="earlier releases have other scorers")
 @pytest.mark.parametrize(
     "program",
     [[sys.executable, "python/score_checkout.py"], ["node", "javascript/score_checkout.js"]],
@@ -77,19 +76,9 @@ def test_scorer_includes_its_own_event(cluster: Cluster, program: list[str]) -> 
         assert fetch_decision("d") == "decline"
 
 
-# The scorers that take a stream position: the Bolt one, and both of an earlier release.
-POSITION_SCORERS = (
-    ["javascript/score_over_bolt.js"]
-    if SOURCE_TREE == REPOSITORY
-    else ["python/score_checkout.py", "javascript/score_checkout.js"]
-)
-
-
-@pytest.mark.parametrize("path", POSITION_SCORERS)
-def test_scorer_includes_the_event_just_sent(cluster, path):
-    command = [sys.executable, EXAMPLES / path, cluster.get_url()]
-    if path.endswith(".js"):
-        command = ["node", EXAMPLES / path, "neo4j://" + cluster.get_nodes("gateway")[0]["bolt"]]
+def test_bolt_scorer_includes_the_event_just_sent(cluster: Cluster) -> None:
+    url = "neo4j://" + cluster.get_nodes("gateway")[0]["bolt"]
+    command = ["node", EXAMPLES / "javascript/score_over_bolt.js", url]
 
     def fetch_decision(*arguments: str) -> str:
         return json.loads(subprocess.run([*command, *arguments], stdout=subprocess.PIPE).stdout)[

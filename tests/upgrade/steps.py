@@ -7,7 +7,7 @@ continues after the rolling upgrade. Steps that share a cluster have their own l
 import contextlib
 import subprocess
 from pathlib import Path
-from typing import Callable, Iterator, Optional
+from typing import Callable, Iterator
 
 import pytest
 
@@ -15,6 +15,8 @@ from harness import cluster as cluster_module
 from harness.client import Client, wait_until
 from harness.cluster import BINARY, Cluster, run_command
 from upgrade.test_upgrade import RELEASE_BINARY, ROLE_ORDERS, get_cluster_version, restart_node
+
+SMALL_LAYOUT = {"partitions": 1, "replicas": 1, "sequencers": 1, "storage_nodes": 1}
 
 
 class Upgrade:
@@ -33,19 +35,9 @@ class Upgrade:
             self.schema["edges" if "endpoints" in definition else "nodes"][name] = definition
         self.client.put_schema(self.schema)
 
-    def replace_in_config(self, old_text: str, new_text: str) -> None:
-        path = self.cluster.directory / "cluster.toml"
-        assert old_text in path.read_text()
-        path.write_text(path.read_text().replace(old_text, new_text))
-
-    def add_setting(self, assignment: str, role: Optional[str] = None) -> None:
-        """Restarts the nodes with `role`, by default all."""
-        self.replace_in_config("[settings]\n", f"[settings]\n{assignment}\n")
-        for node in self.cluster.get_nodes(role):
-            restart_node(self.cluster, node["id"])
-
     def write_file(self, name: str, text: str) -> Path:
         path = self.cluster.directory.parent / name
+        path.parent.mkdir(exist_ok=True)
         path.write_text(text)
         return path
 
@@ -56,10 +48,6 @@ class Upgrade:
     def assert_command_fails(self, message: str, *arguments: object) -> None:
         result = self.run_command(*arguments, check=False)
         assert result.returncode != 0 and message in result.stderr, result.stdout + result.stderr
-
-    def assert_query_fails(self, message: str, query: str, **params: object) -> None:
-        reply = self.client.post_query(query, params, timeout_ms=30_000)
-        assert reply.status >= 400 and message in str(reply.body), reply.body
 
 
 Step = Callable[[Upgrade], Iterator[None]]
@@ -73,7 +61,7 @@ def run_upgrade(start_cluster: Callable[..., Cluster], steps: list[Step], **opti
     with pytest.MonkeyPatch.context() as patch:
         patch.setattr(cluster_module, "BINARY", RELEASE_BINARY)
         cluster = start_cluster(**{"partitions": 2, "storage_nodes": 3, **options})
-        upgrade = Upgrade(cluster)
+        upgrade, release_version = Upgrade(cluster), get_cluster_version(cluster)
         with upgrade.resources:
             generators = [step(upgrade) for step in steps]
             for generator in generators:
@@ -81,6 +69,6 @@ def run_upgrade(start_cluster: Callable[..., Cluster], steps: list[Step], **opti
             patch.setattr(cluster_module, "BINARY", BINARY)
             for node in [node for role in ROLE_ORDERS[1] for node in cluster.get_nodes(role)]:
                 restart_node(cluster, node["id"])
-            wait_until(lambda: get_cluster_version(cluster) >= 4, "raised version")
+            wait_until(lambda: get_cluster_version(cluster) > release_version, "raised version")
             for generator in generators:
                 assert next(generator, "finished") == "finished"

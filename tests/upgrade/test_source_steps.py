@@ -1,15 +1,15 @@
 """The changelog's upgrade steps for Kafka sources. steps.py describes the form."""
 
+import json
+from functools import partial
+from http.server import HTTPServer
 from typing import Callable, Iterator
 
-from harness.client import wait_until
+from cluster.kafka.test_kafka_registry import PASSWORD, registry  # noqa: F401
 from harness.cluster import Cluster
-from harness.events import upsert_node
 from harness.kafka_mock import MockKafka
 from harness.kafka_source import Source
-from upgrade.steps import Upgrade, list_steps, run_upgrade
-
-PLACEHOLDER = "__debezium_unavailable_value"
+from upgrade.steps import SMALL_LAYOUT, Upgrade, list_steps, run_upgrade
 
 
 class Topic:
@@ -39,136 +39,102 @@ class Topic:
         return [value for (value,) in self.upgrade.client.fetch_rows(query)]
 
 
-def step_quarantine(upgrade: Upgrade) -> Iterator[None]:
-    topic = Topic(upgrade, "Invalid")
-    topic.source.put_definition(on_invalid="quarantine")
-    topic.produce_message(upsert_node(("Invalid", "a"), risk=1))
-    assert topic.fetch_values() == []
+class AvroTopic(Topic):
+    """A Topic whose schemas are the versions of one subject in a scripted registry."""
+
+    def __init__(self, upgrade: Upgrade, server: HTTPServer, name: str, *schemas: dict):
+        super().__init__(upgrade, name)
+        self.first_id = 100 + len(server.responses)
+        for index, schema in enumerate(schemas):
+            body, path = {"schema": json.dumps(schema)}, f"/schemas/ids/{self.first_id + index}"
+            server.responses |= {
+                path: body,
+                f"{path}/versions": [{"subject": name, "version": index + 1}],
+                f"/subjects/{name}/versions/{index + 1}?deleted=true": body,
+            }
+        url = f"http://127.0.0.1:{server.server_port}"
+        self.access = {"url": url, "username": "scorer", "password": PASSWORD}
+
+    def put_mapping(self, id_expression: str, **fields: object) -> None:
+        mapping = self.make_mapping(id_expression, **fields)
+        self.source.put_definition(
+            mapping=mapping, value_format="avro", schema_registry=self.access
+        )
+
+    def produce_datum(self, version: int, datum: bytes) -> None:
+        self.produce_message(bytes([0, 0, 0, 0, self.first_id + version - 1]) + datum)
+
+
+def make_record(name: str, field_type: object) -> dict:
+    return {"type": "record", "name": "R", "fields": [{"name": name, "type": field_type}]}
+
+
+def run_decimal_step(upgrade: Upgrade, server: HTTPServer) -> Iterator[None]:
+    decimal = {"type": "bytes", "logicalType": "decimal", "precision": 9, "scale": 1}
+    topics = [
+        AvroTopic(upgrade, server, name, make_record("n", decimal)) for name in ("Exact", "Kept")
+    ]
+    for topic, expression in zip(topics, ("toString(value.n)", "toString(toFloat(value.n))")):
+        topic.put_mapping(expression)
+        topic.produce_datum(1, bytes([2, 70]))
+        assert topic.fetch_values() == ["7.0"]
     yield
-    upgrade.extend_schema(Invalid={"id": "string", "props": {"risk": "int"}})
-    assert topic.source.get_status()["on_invalid"] == "halt"
-    (message,) = topic.source.get_quarantine()["messages"]
-    assert "risk" in message["cause"] and topic.fetch_values() == []
-    topic.produce_message(message["value"].encode())
-    assert topic.fetch_values("n.risk") == [1]
-    upgrade.run_command("source", "quarantine", topic.name, "--clear")
-    assert topic.source.get_quarantine()["messages"] == []
-    reply = upgrade.client.post_query("RETURN 1", fresh_sources=[topic.name])
-    assert reply.get_success_body()["fresh_sources"] == [topic.name]
+    for topic in topics:
+        topic.produce_datum(1, bytes([2, 70]))
+    assert [topic.fetch_values() for topic in topics] == [["7", "7.0"], ["7.0"]]
 
 
-def step_tombstone_and_compaction(upgrade: Upgrade) -> Iterator[None]:
-    topic = Topic(upgrade, "Compacted", risk="int")
-    topic.source.put_definition(allow_compaction=True)
-    topic.produce_message(b"a\t", "-K", "\t", "-Z")
-    assert topic.fetch_values() == []
+def run_renamed_field_step(upgrade: Upgrade, server: HTTPServer) -> Iterator[None]:
+    topic = AvroTopic(
+        upgrade, server, "Renamed", make_record("old", "long"), make_record("new", "long")
+    )
+    topic.put_mapping("toString(coalesce(optional(value.old), 0))")
+    topic.produce_datum(1, bytes([2]))
+    assert topic.fetch_values() == ["1"]
     yield
-    topic.produce_message(b"b\t", "-K", "\t", "-Z")
-    topic.produce_message(upsert_node(("Compacted", "c"), risk=1))
-    topic.source.wait_for_state("halted", "tombstone")
-    assert topic.source.send_definition(allow_compaction=True).status == 400
-    topic.source.put_definition(allow_compaction=["risk"], tombstones="ignore")
-    assert topic.fetch_values() == ["c"]
+    topic.produce_datum(2, bytes([4]))
+    topic.source.wait_for_state("halted", 'lost the field "old"')
+    topic.put_mapping("toString(coalesce(optional(value.old), optional(value.new)))")
+    assert topic.fetch_values() == ["1", "2"]
 
 
-def step_mapping_from_a_file(upgrade: Upgrade) -> Iterator[None]:
-    topic = Topic(upgrade, "Optional", risk="int")
-    mapping = topic.make_mapping(props={"risk": "value.risk"})
-    topic.source.put_definition(mapping=mapping)
-    for message in ({"id": "a", "risk": 1}, {"id": "a"}):
-        topic.produce_message(message)
-    assert topic.fetch_values("n.risk") == [1]
+def step_text_key_like_an_avro_string(upgrade: Upgrade) -> Iterator[None]:
+    topic, keys = Topic(upgrade, "Keyed"), ["F" + 35 * letter for letter in "ab"]
+    topic.source.put_definition(mapping=topic.make_mapping("key"))
+    topic.produce_message(keys[0].encode() + b"\t{}", "-K", "\t")
+    assert topic.fetch_values() == keys[:1]
     yield
-    topic.source.put_definition(mapping=mapping)
-    topic.produce_message({"id": "a"})
-    topic.source.wait_for_state("halted", "absent")
-    risk = {"when": "has(value.risk)", "value": "value.risk"}
-    topic.source.put_definition(mapping=topic.make_mapping(props={"risk": risk}))
-    assert topic.fetch_values("n.risk") == [1]
+    topic.produce_message(keys[1].encode() + b"\t{}", "-K", "\t")
+    topic.source.wait_for_state("halted", "key")
+    topic.source.put_definition(mapping=topic.make_mapping("key"), key_format="text")
+    assert topic.fetch_values() == keys
 
 
-def step_time_near_1970(upgrade: Upgrade) -> Iterator[None]:
+def step_milliseconds_like_a_date(upgrade: Upgrade) -> Iterator[None]:
     topic = Topic(upgrade, "Born", at="timestamp")
-    props = {"at": "datetime.fromEpochMillis(value.at)"}
-    topic.source.put_definition(mapping=topic.make_mapping(props=props))
-    topic.produce_message({"id": "a", "at": 86_400_000})
+    topic.source.put_definition(mapping=topic.make_mapping(props={"at": "value.at"}))
+    topic.produce_message({"id": "a", "at": 202_701_060_930})
     (old_time,) = topic.fetch_values("n.at")
     yield
-    topic.source.put_definition(mapping=topic.make_mapping(props=props))
-    topic.produce_message({"id": "b", "at": 86_400_000})
-    topic.source.wait_for_state("halted", "1970")
+    topic.produce_message({"id": "b", "at": 202_701_060_930})
+    topic.source.wait_for_state("halted", "202701060930")
     props = {"at": "datetime('1970-01-01T00:00Z') + duration({milliseconds: value.at})"}
     topic.source.put_definition(mapping=topic.make_mapping(props=props))
     assert topic.fetch_values("n.at") == 2 * [old_time]
 
 
-def step_debezium_placeholder(upgrade: Upgrade) -> Iterator[None]:
-    topic = Topic(upgrade, "Toasted", text="string")
-    props = {"text": "value.text"}
-    mapping = topic.make_mapping(when=f"value.text <> '{PLACEHOLDER}'", props=props)
-    topic.source.put_definition(mapping=mapping)
-    for text in ("long", PLACEHOLDER):
-        topic.produce_message({"id": "a", "text": text})
-    assert topic.fetch_values("n.text") == ["long"]
+def step_outdated_command(upgrade: Upgrade) -> Iterator[None]:
+    topic = Topic(upgrade, "Commanded")
+    epoch = topic.source.put_definition()
+    topic.source.put_definition(on_invalid="skip")
+    path = f"{topic.source.path}?command_id=1&command_epoch={epoch}"
+    assert upgrade.client.send_request("DELETE", path).status == 400
     yield
-    topic.source.put_definition(mapping=mapping)
-    topic.produce_message({"id": "a", "text": PLACEHOLDER})
-    topic.source.wait_for_state("halted")
-    topic.source.put_definition(mapping=topic.make_mapping(props=props))
-    assert topic.fetch_values("n.text") == ["long"]
+    assert upgrade.client.send_request("DELETE", path).error_code == "SEQUENCE_CONFLICT"
 
 
-def step_key_with_a_control_character(upgrade: Upgrade) -> Iterator[None]:
-    topic = Topic(upgrade, "Keyed")
-    topic.source.put_definition(mapping=topic.make_mapping("key"))
-    topic.produce_message(b"\x01a\t{}", "-K", "\t")
-    assert topic.fetch_values() == ["\x01a"]
-    yield
-    topic.produce_message(b"\x01b\t{}", "-K", "\t")
-    topic.source.wait_for_state("halted", "key")
-    topic.source.put_definition(mapping=topic.make_mapping("key"), key_format="text")
-    assert topic.fetch_values() == ["\x01a", "\x01b"]
-
-
-def step_updates_from_several_partitions(upgrade: Upgrade) -> Iterator[None]:
-    name, offsets = "Rekeyed", [0, 0]
-    kafka = upgrade.resources.enter_context(MockKafka(2))
-    kafka.create_topic(name, 2)
-    for partition in (0, 1):
-        kafka.set_leader(name, partition, partition + 1)
-    definition: dict = {"id": "string", "props": {"plain": "int", "merged": "int", "at": "int"}}
-    upgrade.extend_schema(**{name: definition})
-
-    def apply_updates(node_id: str, partitions: list[int], is_delayed: bool = True) -> list[int]:
-        """Sends update N to partitions[N]. With is_delayed, partition 0 is read first."""
-        source = Source(upgrade.client, name, kafka.brokers)
-        source.client.send_request("DELETE", source.path)
-        for number, partition in enumerate(partitions):
-            event = upsert_node((name, node_id), plain=number, merged=number, at=number)
-            kafka.produce_messages(name, partition, [event])
-            offsets[partition] += 1
-        if is_delayed:
-            kafka.set_leader(name, 1, -1)
-        source.put_definition()
-        if is_delayed:
-            path = f"/v1/streams/{name}%2F0"
-            wait_until(
-                lambda: source.client.send_request("GET", path).body["accepted_seq"] == offsets[0],
-                f"offset {offsets[0]} of partition 0",
-            )
-            kafka.set_leader(name, 1, 2)
-        source.wait_for_offsets(offsets)
-        query = f"MATCH (n:{name} {{id: $id}}) RETURN n.plain, n.merged"
-        return source.client.fetch_rows(query, {"id": node_id})[0]
-
-    # The last release ordered partitions only around node deletes.
-    assert apply_updates("old", [0, 1], is_delayed=False)[0] in (0, 1)
-    yield
-    assert apply_updates("unordered", [1, 0]) == [0, 0]
-    assert apply_updates("keyed", [1, 1]) == [1, 1]
-    upgrade.extend_schema(**{name: definition | {"merge": {"merged": {"latest_by": "at"}}}})
-    assert apply_updates("merged", [1, 0]) == [0, 1]
-
-
-def test_source_steps(start_cluster: Callable[..., Cluster]) -> None:
-    run_upgrade(start_cluster, list_steps(globals()))
+def test_source_steps(
+    start_cluster: Callable[..., Cluster], registry: HTTPServer  # noqa: F811
+) -> None:
+    steps = [partial(step, server=registry) for step in (run_decimal_step, run_renamed_field_step)]
+    run_upgrade(start_cluster, steps + list_steps(globals()), **SMALL_LAYOUT)

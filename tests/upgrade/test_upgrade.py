@@ -4,7 +4,7 @@ import json
 import os
 import signal
 from pathlib import Path
-from typing import Callable
+from typing import Callable, Optional
 
 import pytest
 
@@ -82,10 +82,14 @@ def test_source_and_commands_work_at_each_step(
     """The source has the mapping that the release shipped."""
     examples = RELEASE_DIRECTORY / "examples/kafka"
     schema = json.loads((examples / "schema.json").read_text())
-    mapping = json.loads((examples / "authorizations.json").read_text())["mapping"]
+    definition = json.loads((examples / "authorizations.json").read_text())
     lines = (examples / "authorizations.jsonl").read_text().splitlines()
     messages = [json.loads(line)["value"] for line in lines]
-    amounts = [message["amount_minor"] for message in messages if "amount_minor" in message]
+    erased_cards = [message["card"] for message in messages if message["type"] == "card_erased"]
+    payments = [message for message in messages if message["type"] == "authorization"]
+    amounts = [
+        payment["amount_minor"] for payment in payments if payment["card"] not in erased_cards
+    ]
     cluster = start_cluster(partitions=2, storage_nodes=3)
     release_version = get_cluster_version(cluster)
     step_count = 0
@@ -117,7 +121,7 @@ def test_source_and_commands_work_at_each_step(
         source = Source(cluster.create_client(), "authorizations", kafka.brokers)
         kafka.create_topic(source.name, 1)
         source.client.put_schema(schema)
-        source.put_definition(mapping=mapping)
+        source.put_definition(**definition | {"brokers": kafka.brokers, "topic": source.name})
         run_step()
         select_binary(BINARY)
         for node in [node for role in roles for node in cluster.get_nodes(role)]:
@@ -127,17 +131,20 @@ def test_source_and_commands_work_at_each_step(
         run_step()
 
 
-def test_stored_and_saved_mappings_are_migrated(
+def test_stored_and_saved_mappings_keep_their_meaning(
     select_binary, start_cluster, tmp_path: Path
 ) -> None:
     examples = RELEASE_DIRECTORY / "examples/kafka"
-    mapping = json.loads((examples / "debezium.json").read_text())["mapping"]
-    rows = [{"id": 1, "email": "a"}, {"id": 2, "email": "b"}, {"id": 3, "email": "c"}]
+    example = json.loads((examples / "debezium.json").read_text())
     cluster = start_cluster(partitions=1, storage_nodes=3)
-    node_ids = [node["id"] for role in ROLE_ORDERS[0] for node in cluster.get_nodes(role)]
+
+    def produce_change(operation: str, account_id: int, email: Optional[str]) -> None:
+        row = {"id": account_id, "email": email, "flagged_at": None, "card_token": None}
+        change = {"op": operation, "before": row if operation == "u" else None, "after": row}
+        kafka.produce_messages(source.name, 0, [change])
 
     def assert_updates_are_applied() -> None:
-        source.wait_for_offsets([6])
+        source.wait_for_offsets([5])
         query = "MATCH (a:Account) RETURN a.id, a.email ORDER BY a.id"
         assert source.client.fetch_rows(query) == [[1, "a"], [2, None]]
 
@@ -145,27 +152,20 @@ def test_stored_and_saved_mappings_are_migrated(
         source = Source(cluster.create_client(), "accounts", kafka.brokers)
         kafka.create_topic(source.name, 1)
         source.client.put_schema(json.loads((examples / "schema.json").read_text()))
-        source.put_definition(mapping=mapping)
-        kafka.produce_messages(source.name, 0, [{"op": "c", "after": row} for row in rows])
+        source.put_definition(mapping=example["mapping"], node_deletes=example["node_deletes"])
+        for account_id, email in enumerate("ABC", 1):
+            produce_change("c", account_id, email)
         source.wait_for_offsets([3])
         run_command("backup", "--url", cluster.get_url(), "--to", tmp_path / "backup")
 
         select_binary(BINARY)
-        for node_id in node_ids[:-1]:
-            restart_node(cluster, node_id)
+        for node in [node for role in ROLE_ORDERS[0] for node in cluster.get_nodes(role)]:
+            restart_node(cluster, node["id"])
         source.client = cluster.create_client()
-        assert source.get_status()["mapping"] == mapping
-        for fields in ({"mapping": [{"op": "noop", "when": "has(key.a)"}]}, {"key_format": "json"}):
-            assert "cluster version 4" in source.send_definition(**fields).body["error"]["message"]
-        restart_node(cluster, node_ids[-1])
-        status = source.wait_for_status(lambda body: body.get("mapping_needs_review"), "review")
-        assert any("review" in problem for problem in source.client.get_status()["problems"])
-        updates = [{"op": "u", "after": row} for row in ({"id": 1}, {"id": 2, "email": None})]
-        kafka.produce_messages(source.name, 0, updates)
+        assert source.get_status()["mapping"] == example["mapping"]
+        produce_change("u", 2, None)
         kafka.produce_messages(source.name, 0, [b'{"id": 3}\t'], "-K", "\t", "-Z")
         assert_updates_are_applied()
-        source.put_definition(mapping=status["mapping"])
-        assert "mapping_needs_review" not in source.get_status()
         cluster.stop_nodes()
 
         target = start_cluster(partitions=1, replicas=1)

@@ -43,9 +43,6 @@ def build_checkout(body: dict, timeout_ms: int, defect: Optional[str] = None) ->
 
 
 class PaymentsClient(RecordedClient):
-    def has_version_4(self) -> bool:
-        return self.recorder.load_config()["has_version_4"]
-
     def choose_named_queries(self) -> list[dict]:
         templates = [queries.choose_template(self.generator) for _ in range(QUERY_SET_SIZE)]
         return [
@@ -66,7 +63,7 @@ class PaymentsClient(RecordedClient):
     def change_definitions(self, state: dict) -> None:
         step = {"kind": "schema_step", "start": time.monotonic(), "state": state}
         step.update(position=len(self.events), time_ms=workload.get_time_ms())
-        schema = workload.build_schema(state, self.config["edge_id_kind"], True)
+        schema = workload.build_schema(state, self.config["edge_id_kind"])
         step["epoch"] = self.put_definition("/v1/schema?allow_data_loss=true", schema)
         self.recorder.write_record(step)
         named_queries = self.choose_named_queries()
@@ -80,7 +77,7 @@ class PaymentsClient(RecordedClient):
         record = {"kind": "ingest", "stream": MAIN_STREAM, "first": first, "last": last}
         record.update(wait="acknowledged", defect=None, timeout_ms=INGEST_TIMEOUT_MS)
         path = f"/v1/streams/{MAIN_STREAM}/events?timeout_ms={INGEST_TIMEOUT_MS}"
-        if self.has_version_4() and self.generator.random() < 0.1:
+        if self.generator.random() < 0.1:
             record["is_backfill"], path = True, path + "&priority=backfill"
         request = record, "POST", path, format_events(self.events[first - 1 :], first)
         while (status := self.choose_connection().send_request(*request)["status"]) != 200:
@@ -94,7 +91,7 @@ class PaymentsClient(RecordedClient):
         state, change_time, min_first = workload.INITIAL_SCHEMA_STATE, 0, 1
         while not self.recorder.is_stopped():
             start = time.monotonic()
-            if self.has_version_4() and start > change_time:
+            if start > change_time:
                 state = workload.choose_next_schema_state(self.generator, state)
                 self.change_definitions(state)
                 change_time = time.monotonic() + SCHEMA_CHANGE_INTERVAL_S
@@ -102,10 +99,7 @@ class PaymentsClient(RecordedClient):
             size = self.generator.choice([1, 10, 50, 100, self.config["bulk_request_size"]])
             # An event from before the last change may name a dropped property.
             first = max(min_first, len(self.events) + 1 - self.generator.choice([0, 0, 0, 20]))
-            has_version_4 = state["version"] > 0
-            self.append_events(
-                [source.generate_main_event(state, has_version_4) for _ in range(size)]
-            )
+            self.append_events([source.generate_main_event(state) for _ in range(size)])
             if self.generator.random() < 0.02:
                 self.append_events(source.generate_delete_burst())
             self.send_until_acknowledged(first)

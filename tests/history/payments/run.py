@@ -24,6 +24,7 @@ from history.workload import KAFKA_STREAMS
 
 SCENARIOS = "healthy,overlap,restart_all,overlap,minority,corruption,power_loss,host_faults"
 SETTINGS = [
+    "replay_threads=3",
     "retention_ms=10000",
     f"hub_split_degree={workload.HUB_SPLIT_DEGREE}",
     "worker_threads=2",
@@ -41,11 +42,9 @@ def parse_arguments() -> argparse.Namespace:
     parser.add_argument("--events-per-second", type=int, default=2000)
     parser.add_argument("--checkout-clients", type=int, default=2)
     parser.add_argument("--hub-readers", type=int, default=0, help="each has four connections")
-    parser.add_argument("--upgrade-from", type=Path, metavar="BINARY", help="of release 0.2.1")
+    parser.add_argument("--upgrade-from", type=Path, metavar="BINARY", help="of the last release")
     parser.add_argument("--restores", action="store_true", help="end with a backup and a recovery")
     arguments = run.parse_arguments(parser)
-    if not arguments.upgrade_from:
-        arguments.set.insert(0, "replay_threads=3")
     if arguments.recreate or arguments.bulk_loads or arguments.real_kafka:
         parser.error("--recreate, --bulk-loads and --real-kafka need history.run")
     if arguments.restores and arguments.tls:
@@ -56,7 +55,7 @@ def parse_arguments() -> argparse.Namespace:
 
 
 def import_initial_edges(injector: FaultInjector, config: dict) -> None:
-    """From cluster version 4, the shard options make this a bulk load."""
+    """The shard options make this a bulk load."""
     recorder, start = injector.recorder, time.monotonic()
     events = workload.EventGenerator(config, workload.MAIN_STREAM).generate_initial_events()
     path = recorder.directory.parent / "payments.csv"
@@ -66,8 +65,7 @@ def import_initial_edges(injector: FaultInjector, config: dict) -> None:
         for event in events:
             values = [event["from"]["id"], event["to"]["id"], event["id"], *event["props"].values()]
             writer.writerow(str(value).lower() for value in values)
-    options = ["--shard-count", 1, "--shard-index", 0] * config["has_version_4"]
-    options += ["--url", injector.get_gateway_urls()]
+    options = ["--shard-count", 1, "--shard-index", 0, "--url", injector.get_gateway_urls()]
     run_command("import", "--edges", f"PAID:Card:Merchant={path}", *options)
     reply = injector.cluster.create_client().post_query(
         "RETURN 1", include_positions=True, max_staleness_ms=0
@@ -124,11 +122,11 @@ def record_history(arguments: argparse.Namespace, directory: Path, is_isolated: 
         injector = run.start_cluster(arguments, recorder, source, is_isolated, stack)
         cluster, client = injector.cluster, injector.cluster.create_client()
         fields = {"edge_id_kind": arguments.edge_ids, "has_null_times": arguments.null_times}
-        fields |= {"start_ms": workload.get_time_ms(), "has_version_4": not release_binary}
+        fields["start_ms"] = workload.get_time_ms()
         fields["events_per_second"] = arguments.events_per_second
         config = run.record_client_config(arguments, recorder, cluster, **fields)
         state = workload.INITIAL_SCHEMA_STATE
-        client.put_schema(workload.build_schema(state, arguments.edge_ids, not release_binary))
+        client.put_schema(workload.build_schema(state, arguments.edge_ids))
         import_initial_edges(injector, config)
         client.send_request("PUT", "/v1/sources/topic", source).get_success_body()
         scenarios = run.select_scenarios(arguments, injector)

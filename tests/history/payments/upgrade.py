@@ -27,6 +27,7 @@ def switch_binary(runner: ScenarioRunner, node_ids: list[str], binary: Path) -> 
 def run_upgrade(runner: ScenarioRunner, release_binary: Path) -> None:
     """Upgrades all nodes but one, rolls some back, and upgrades all, with the gateways last."""
     nodes = runner.injector.nodes
+    release_version = runner.cluster.create_client().get_status()["cluster_version"]
     node_ids = sorted(runner.shuffle_nodes(), key=lambda name: "gateway" in nodes[name]["roles"])
     switch_binary(runner, node_ids[:-1], BINARY)
     sample = runner.generator.sample(node_ids[:-1], ROLLED_BACK_NODE_COUNT)
@@ -34,6 +35,4 @@ def run_upgrade(runner: ScenarioRunner, release_binary: Path) -> None:
     switch_binary(runner, rolled_back_ids[::-1], release_binary)
     switch_binary(runner, [*rolled_back_ids, node_ids[-1]], BINARY)
     client = runner.cluster.create_client()
-    wait_until(lambda: client.get_status()["cluster_version"] >= 4, "cluster version 4")
-    runner.client_config["has_version_4"] = True
-    runner.publish_client_config()
+    wait_until(lambda: client.get_status()["cluster_version"] > release_version, "raised version")

@@ -51,19 +51,18 @@ def get_time_ms() -> int:
     return int(time.time() * 1000)
 
 
-def build_schema(state: dict, edge_id_kind: str, has_merge_rules: bool) -> dict:
+def build_schema(state: dict, edge_id_kind: str) -> dict:
     """Each version adds a label, so a delayed request for an earlier version is refused."""
     card = {"id": "string", "props": {"risk": "int"}, "index": state["has_index"] * ["risk"]}
-    merchant = {"id": "int", "props": {"volume": "int"}}
+    merchant = {"id": "int", "props": {"volume": "int"}, "merge": {"volume": "sum"}}
     props = PAYMENT_PROPS | {"retries": "int"} | ({"note": "int"} if state["has_note"] else {})
     paid = {
         "endpoints": [["Card", "Merchant"]],
         "id": "string" if edge_id_kind == "string" else "int",
         "props": props,
+        "merge": {"retries": "sum"},
         "ttl": {"property": "at", "duration": f"PT{state['ttl_ms'] // HOUR_MS}H"},
     }
-    if has_merge_rules:
-        merchant["merge"], paid["merge"] = {"volume": "sum"}, {"retries": "sum"}
     nodes = {"Card": card, "Merchant": merchant}
     nodes["Padding"] = {"id": "int", "props": {"text": "string"}}
     nodes |= {f"Version{number}": {"id": "int"} for number in range(state["version"])}
@@ -162,7 +161,7 @@ class EventGenerator:
             return delete_edge("PAID", *edge)
         return upsert_edge("PAID", *edge, at=time_ms, **self.generate_properties())
 
-    def generate_update(self, schema_state: dict, has_version_4: bool) -> dict:
+    def generate_update(self, schema_state: dict) -> dict:
         generator, now_ms = self.generator, get_time_ms()
         *edge, time_ms = self.remove_random_edge()
         values = self.generate_properties()
@@ -171,27 +170,25 @@ class EventGenerator:
         names = generator.sample(list(values), generator.randint(1, 3))
         props = {name: None if generator.random() < 0.1 else values[name] for name in names}
         is_recent = time_ms is None or now_ms - time_ms < SHORT_TTL_MS
-        if has_version_4 and (not is_recent or generator.random() < 0.5):
+        if not is_recent or generator.random() < 0.5:
             event = make_conditional(upsert_edge("PAID", *edge, **props, retries=1))
-        elif is_recent:
+        else:
             if generator.random() < 0.3:
                 time_ms = self.choose_time(now_ms, 0.3)
             elif self.config["has_null_times"] and generator.random() < 0.002:
                 time_ms = None
             event = upsert_edge("PAID", *edge, **props, at=time_ms)
-        else:
-            return delete_edge("PAID", *edge)
         self.edges.append((*edge, time_ms))
         return event
 
-    def generate_main_event(self, schema_state: dict, has_version_4: bool) -> dict:
+    def generate_main_event(self, schema_state: dict) -> dict:
         generator, draw = self.generator, self.generator.random()
         if draw < 0.45:
             return self.generate_payment(
                 self.choose_merchant(), self.choose_time(get_time_ms(), 0.5)
             )
         if draw < 0.82:
-            return self.generate_update(schema_state, has_version_4)
+            return self.generate_update(schema_state)
         if draw < 0.92:
             return delete_edge("PAID", *self.remove_random_edge()[:3])
         if draw < 0.997:
@@ -199,8 +196,7 @@ class EventGenerator:
         if draw < 0.99702:
             return delete_node(("Merchant", DELETED_MERCHANT))
         card = "Card", f"{self.stream}:{generator.randrange(CARD_COUNT)}"
-        is_suppressed = has_version_4 and generator.random() < 0.05
-        return suppress_node(card) if is_suppressed else delete_node(card)
+        return suppress_node(card) if generator.random() < 0.05 else delete_node(card)
 
     def generate_delete_burst(self) -> list[dict]:
         """Returns runs of node deletes, some of them repeated, and payments of the same cards."""

@@ -155,6 +155,22 @@ def test_transactions(kafka, source, topic):
     assert fetch_person_ids(source.client) == [1, 2, 3]
 
 
+def test_source_needs_describe_configs_while_a_replica_is_down(
+    kafka: KafkaCluster, source: Source, topic: str
+) -> None:
+    kafka.create_topic(topic, config={"min.insync.replicas": 2})
+    kafka.run_command("allow_operation", topic=topic, operation="READ")
+    kafka.stop_broker(3, signal.SIGTERM)
+    source.put_definition(brokers=kafka.sasl_ssl_brokers, properties=kafka.make_credentials())
+    source.wait_for_state("retrying", "grant DescribeConfigs")
+    kafka.produce_messages(topic, 0, make_people([1]))
+    source.wait_for_offsets([1])
+    assert source.client.post_query("RETURN 1", max_staleness_ms=100).status != 200
+    kafka.run_command("allow_operation", topic=topic, operation="DESCRIBE_CONFIGS")
+    source.wait_for_state("running")
+    wait_until_fresh(source.client)
+
+
 def test_compaction_of_unread_messages_halts(kafka, source, topic):
     kafka.create_topic(topic, config=COMPACTION_CONFIG)
     source.put_definition(tombstones="ignore")

@@ -1,0 +1,208 @@
+"""The changelog's upgrade steps for imports and exports. steps.py describes the form."""
+
+import json
+import subprocess
+from pathlib import Path
+from typing import Callable, Iterator
+
+from harness.client import wait_until
+from harness.cluster import BINARY, REPOSITORY, Cluster
+from harness.events import upsert_edge
+from upgrade.steps import SMALL_LAYOUT, Upgrade, list_steps, run_upgrade
+from upgrade.test_upgrade import RELEASE_BINARY, restart_node, select_binary  # noqa: F401
+
+SUMMED_LABEL = {"id": "int", "props": {"total": "int"}, "merge": {"total": "sum"}}
+
+
+def add_edge_type(upgrade: Upgrade, name: str, **props: str) -> None:
+    definition = {"endpoints": [["Payer", "Payer"]], "id": "int", "props": props}
+    upgrade.extend_schema(Payer={"id": "int"}, **{name: definition})
+
+
+def count_edges(upgrade: Upgrade, name: str) -> int:
+    return upgrade.client.fetch_rows(f"MATCH ()-[e:{name}]->() RETURN count(e)")[0][0]
+
+
+def write_parquet(upgrade: Upgrade, name: str, table_expression: str) -> Path:
+    """`table_expression` is Python, and may use pyarrow as `pa`, and Decimal."""
+    path = upgrade.cluster.directory.parent / name
+    program = "from decimal import Decimal; import pyarrow as pa, pyarrow.parquet as pq; "
+    program += f"pq.write_table({table_expression}, {str(path)!r})"
+    subprocess.run([REPOSITORY / "build/warehouse/bin/python", "-c", program], check=True)
+    return path
+
+
+def step_parquet_decimal_ids(upgrade: Upgrade) -> Iterator[None]:
+    def write_ids(name: str, *ids: str) -> tuple[str, ...]:
+        column = f"pa.array([Decimal(text) for text in {ids}], pa.decimal128(9, 2))"
+        path = write_parquet(upgrade, name, f"pa.table({{'id': {column}}})")
+        return "import", "--force", "--nodes", f"Priced={path}"
+
+    upgrade.extend_schema(Priced={"id": "string"})
+    upgrade.run_command(*write_ids("first.parquet", "1.50"))
+    yield
+    upgrade.run_command(*write_ids("first.parquet", "1.50"))
+    arguments = write_ids("overlapping.parquet", "1.50", "2.50")
+    upgrade.assert_command_fails("--legacy-ids", *arguments)
+    upgrade.run_command(*arguments, "--legacy-ids")
+    upgrade.run_command(*write_ids("new.parquet", "3.50"), "--new-rows")
+    rows = upgrade.client.fetch_rows("MATCH (p:Priced) RETURN p.id ORDER BY p.id")
+    assert rows == [["1.50"], ["2.50"], ["3.5"]]
+
+
+def step_property_of_a_key_column(upgrade: Upgrade) -> Iterator[None]:
+    def import_rows(row_count: int) -> None:
+        rows = "".join(f"1,2,{index}.50\n" for index in range(row_count))
+        path = upgrade.write_file("keyed.csv", "from,to,amount\n" + rows)
+        edges = f"KEYED:Payer:Payer={path}"
+        upgrade.run_command("import", "--force", "--edges", edges, "--id-from", "amount")
+        assert count_edges(upgrade, "KEYED") == row_count
+
+    add_edge_type(upgrade, "KEYED")
+    import_rows(2)
+    yield
+    import_rows(3)
+    add_edge_type(upgrade, "KEYED", amount="float")
+    import_rows(4)
+
+
+def step_key_spelled_in_two_formats(upgrade: Upgrade) -> Iterator[None]:
+    def import_file(path: Path, *options: str, check: bool = True) -> subprocess.CompletedProcess:
+        arguments = ["--force", "--edges", f"MIXED:Payer:Payer={path}", "--id-from", "at"]
+        return upgrade.run_command("import", *arguments, *options, check=check)
+
+    add_edge_type(upgrade, "MIXED")
+    times = "pa.array([1_799_227_800_000], pa.timestamp('ms', 'UTC'))"
+    path = write_parquet(
+        upgrade, "mixed.parquet", f"pa.table({{'from': [1], 'to': [2], 'at': {times}}})"
+    )
+    import_file(path)
+    yield
+    import_file(path)
+    path = upgrade.write_file("mixed.csv", "from,to,at\n1,2,2027-01-06 09:30:00Z\n")
+    assert "--new-ids" in import_file(path, check=False).stderr
+    import_file(upgrade.write_file("mixed.csv", "from,to,at\n1,2,2027-01-06T09:30:00.000Z\n"))
+    assert count_edges(upgrade, "MIXED") == 1
+
+
+def step_summed_file(upgrade: Upgrade) -> Iterator[None]:
+    def write_day(day: int) -> tuple[str, str]:
+        return "--nodes", "Summed=" + str(upgrade.write_file(f"{day}.csv", f"id,total\n1,{day}\n"))
+
+    upgrade.extend_schema(Summed=SUMMED_LABEL)
+    upgrade.run_command("import", "--force", *write_day(1))
+    yield
+    upgrade.run_command("import", "--force", *write_day(1))
+    upgrade.run_command("import", "--force", *write_day(2))
+    upgrade.assert_command_fails("--run", "import", "--force", *write_day(2), *write_day(4))
+    upgrade.run_command("import", "--force", *write_day(4))
+    assert upgrade.client.fetch_rows("MATCH (s:Summed) RETURN s.total") == [[7]]
+
+
+def step_entry_with_an_underscore(upgrade: Upgrade) -> Iterator[None]:
+    upgrade.extend_schema(Listed={"id": "int"})
+    directory = upgrade.write_file("listed/part.csv", "id\n1\n").parent
+    path = upgrade.write_file("listed/_notes", "text")
+    arguments = ("import", "--force", "--nodes", f"Listed={directory}")
+    upgrade.run_command(*arguments)
+    yield
+    upgrade.assert_command_fails("_notes", *arguments)
+    path.unlink()
+    upgrade.run_command(*arguments)
+
+
+def step_named_pandas_index(upgrade: Upgrade) -> Iterator[None]:
+    upgrade.extend_schema(Framed={"id": "int"})
+    index = {"kind": "range", "name": "row", "start": 0, "stop": 1, "step": 1}
+    metadata = {"pandas": json.dumps({"index_columns": [index], "columns": []})}
+    path = write_parquet(upgrade, "frame.parquet", f"pa.table({{'id': [1]}}, metadata={metadata})")
+    arguments = ("import", "--force", "--nodes", f"Framed={path}")
+    upgrade.run_command(*arguments)
+    yield
+    upgrade.assert_command_fails('"row"', *arguments)
+    upgrade.run_command(*arguments, "--column", "row=")
+
+
+def step_padded_title(upgrade: Upgrade) -> Iterator[None]:
+    upgrade.extend_schema(Titled={"id": "string", "props": {"name": "string"}})
+    path = upgrade.write_file("titled.csv", "Report,\nid,name\na,Ada\n")
+    arguments = ("import", "--force", "--nodes", f"Titled={path}")
+    upgrade.run_command(*arguments)
+    yield
+    upgrade.assert_command_fails("--skip-titles", *arguments)
+    upgrade.run_command(*arguments, "--skip-titles")
+    assert upgrade.client.fetch_rows("MATCH (t:Titled) RETURN t.id") == [["a"]]
+
+
+def test_import_steps(start_cluster: Callable[..., Cluster]) -> None:
+    run_upgrade(start_cluster, list_steps(globals()), **SMALL_LAYOUT)
+
+
+def test_unfinished_bulk_load_is_aborted_first(start_cluster: Callable[..., Cluster]) -> None:
+    def step_bulk_load(upgrade: Upgrade) -> Iterator[None]:
+        upgrade.extend_schema(A={"id": "int"})
+        path = upgrade.write_file("nodes.csv", "id\n1\n2\n")
+        arguments = ["import", "--nodes", f"A={path}", "--shard-index", "0", "--shard-count"]
+        command = [RELEASE_BINARY, *arguments, "2", "--url", upgrade.cluster.get_url()]
+        with subprocess.Popen(command) as process:
+            try:
+                wait_until(lambda: upgrade.client.get_status()["load"], "bulk load")
+            finally:
+                process.kill()
+        upgrade.run_command("import", "--abort")
+        yield
+        upgrade.run_command(*arguments, 1)
+        assert upgrade.client.fetch_rows("MATCH (a:A) RETURN count(a)") == [[2]]
+
+    run_upgrade(start_cluster, [step_bulk_load], **SMALL_LAYOUT)
+
+
+def test_exports_between_releases(
+    select_binary: Callable[[Path], None], start_cluster: Callable[..., Cluster]  # noqa: F811
+) -> None:
+    source, target = (Upgrade(start_cluster(**SMALL_LAYOUT)) for _ in range(2))
+    edge_type = {"endpoints": [["A", "A"]], "props": {"end": "timestamp"}}
+    source.extend_schema(
+        A={"id": "int"}, E=edge_type | {"ttl": {"property": "end", "duration": "P1D"}}
+    )
+    source.client.append_events([upsert_edge("E", ("A", 1), ("A", 2), end=None)])
+    old_export, new_export = (source.cluster.directory.parent / name for name in ("old", "new"))
+    source.run_command("export", "--to", old_export)
+    select_binary(BINARY)
+    source.run_command("export", "--to", new_export)
+    select_binary(RELEASE_BINARY)
+    target.assert_command_fails("version", "import", "--from", new_export)
+
+    select_binary(BINARY)
+    target.assert_command_fails("keep_ttl", "import", "--from", old_export)
+    for node in target.cluster.get_nodes("gateway"):
+        restart_node(target.cluster, node["id"])
+    for directory in (old_export, new_export):
+        target.run_command("import", "--force", "--from", directory)
+        assert target.client.fetch_rows("MATCH ()-[e:E]->() RETURN e.end") == [[None]]
+
+
+def test_old_import_after_a_rollback(
+    select_binary: Callable[[Path], None], start_cluster: Callable[..., Cluster]  # noqa: F811
+) -> None:
+    upgrade = Upgrade(start_cluster(**SMALL_LAYOUT))
+    add_edge_type(upgrade, "KEYED")
+    upgrade.extend_schema(Summed=SUMMED_LABEL)
+
+    def list_imports(number: int) -> list[list[str]]:
+        edges = upgrade.write_file("edges.csv", f"from,to,key\n1,2,{number}\n")
+        nodes = upgrade.write_file("nodes.csv", f"id,total\n1,{number}\n")
+        return [
+            ["import", "--force", "--edges", f"KEYED:Payer:Payer={edges}", "--id-from", "key"],
+            ["import", "--force", "--nodes", f"Summed={nodes}"],
+        ]
+
+    select_binary(BINARY)
+    for arguments in list_imports(1):
+        upgrade.run_command(*arguments)
+    select_binary(RELEASE_BINARY)
+    for arguments, options in zip(list_imports(2), (["--new-rows"], ["--run", "1"])):
+        upgrade.assert_command_fails(options[0], *arguments)
+        upgrade.run_command(*arguments, *options)
+    assert count_edges(upgrade, "KEYED") == 2
+    assert upgrade.client.fetch_rows("MATCH (s:Summed) RETURN s.total") == [[3]]
