@@ -11,7 +11,7 @@ The leader keeps that queue short for backfill, and limits nothing else.
 
 | Question | Chosen | Not built |
 | --- | --- | --- |
-| What is backfill? | The producer says so. `import` does by default, and a source from when it is 5 s behind until it is within 1 s. | Guessing from a request's size or a stream's name. A threshold in messages: at peak, a hiccup of 100 ms is 25,000. |
+| What is backfill? | The producer says so. `import` does by default, and a source for its first backlog ([CRASH-93](../bugs/CRASH-93-catch-up-starves.md)). | Guessing from a request's size or a stream's name. A threshold in messages: at peak, a hiccup of 100 ms is 25,000. |
 | Who makes it small? | The leader divides an admitted batch into parts of at least 16 KiB. A source sends batches of that size, since only it knows its offsets. | Small requests from `import`: each thread sends one block of the stream, so only one request could be admitted at a time. |
 | How much per epoch? | A budget that grows by 2.5% while epochs close within a target, and shrinks by 10% otherwise | A share of the measured capacity: the throttle learns that only by saturating it, and events differ tenfold in cost. |
 | The minimum | A tenth of the admitted bytes; and one part whenever no backfill is unclosed | |

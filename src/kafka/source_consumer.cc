@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include "base/defect.h"
+#include "gateway/freshness/freshness_monitor.h"
 #include "gateway/ingest/leader_submitter.h"
 #include "kafka/reader/topic_reader.h"
 #include "kafka/state/client_properties.h"
@@ -19,6 +20,7 @@ constexpr Duration kBatchLimitLifetime = 10min;
 constexpr std::size_t kBatchLimitDivisor = 4;
 // A source on a full node still has to read the deletes that free memory.
 constexpr std::uint64_t kMinBufferBytes = std::uint64_t{8} << 20;
+constexpr TimestampMs kCaughtUpTimeIntervalMs = 1000;
 constexpr std::size_t kMaxUnreachedSamples = 256;
 // Above the time of a failover.
 constexpr TimestampMs kMaxLiveLagMs = 5000;
@@ -74,6 +76,7 @@ void SourceConsumer::start_threads(ThreadGroup& threads, const Status& admission
   if (!decryption) monitor_error_ = decryption.get_error().message;
   if (!admission) monitor_error_ = admission.get_error().message;
   if (!cursors) next_halt_cause_ = cursors.get_error().message;
+  if (cursors && !source_.caught_up_time) initialize_caught_up_time(!cursors->empty());
   run_tick();
   if (!decryption || !admission || !cursors) return;
   threads.start_thread([&context = context_, source, cursors = *cursors, channel = channel_] {
@@ -85,9 +88,27 @@ void SourceConsumer::start_threads(ThreadGroup& threads, const Status& admission
   });
 }
 
+void SourceConsumer::initialize_caught_up_time(bool has_positions) {
+  const std::optional<std::int64_t> lag_ms =
+      has_positions ? context_.gateway.get_freshness().find_source_lag_ms(
+                          source_.progress.watermark, context_.loop.get_time())
+                    : 0;
+  if (lag_ms) source_.caught_up_time = context_.loop.get_wall_time() - *lag_ms;
+}
+
+void SourceConsumer::append_caught_up_time_update(std::vector<MetadataUpdate>& updates) const {
+  if (!source_.caught_up_time) return;
+  std::string key = make_caught_up_time_key(source_.name);
+  const Result<TimestampMs> saved_time = decode_source_record<TimestampMs>(
+      context_.get_timeline().get_metadata().find_value(key).value_or(""));
+  if (!saved_time || std::abs(*source_.caught_up_time - *saved_time) >= kCaughtUpTimeIntervalMs)
+    updates.push_back({std::move(key), encode_source_record(*source_.caught_up_time)});
+}
+
 void SourceConsumer::run_tick() {
   const EpochTimeline& timeline = context_.get_timeline();
-  channel_->publish_view(timeline.get_newest_catalog(), timeline.get_newest_epoch());
+  channel_->publish_view(timeline.get_newest_catalog(), timeline.get_newest_epoch(),
+                         source_.caught_up_time);
   if (context_.loop.get_time() > counters_->batch_limit_expiry)
     counters_->max_batch_bytes = SIZE_MAX;
   update_priority();
@@ -102,16 +123,19 @@ void SourceConsumer::run_tick() {
   }
 }
 
+// The share of backfill may be below the topic's rate. So a source that bounded queries wait for is
+// backfill only for its first backlog, which is finite.
 void SourceConsumer::update_priority() {
   const EpochTimeline& timeline = context_.get_timeline();
   const SourceWatermark watermark = source_.progress.watermark;
   const TimelineEntry* entry = timeline.find_entry_from(watermark);
   const TimestampMs lag_ms =
       entry == nullptr ? 0 : timeline.get_newest_entry().timestamp - entry->timestamp;
-  if (watermark == SourceWatermark() || watermark < timeline.get_horizon() ||
-      lag_ms > kMaxLiveLagMs) {
+  const bool may_lag = !source_.definition.counts_toward_age;
+  if (watermark == SourceWatermark() ||
+      (may_lag && (watermark < timeline.get_horizon() || lag_ms > kMaxLiveLagMs))) {
     priority_ = IngestPriority::kBackfill;
-  } else if (lag_ms <= kCaughtUpLagMs) {
+  } else if (!may_lag || lag_ms <= kCaughtUpLagMs) {
     priority_ = IngestPriority::kLive;
   }
 }
@@ -171,7 +195,7 @@ void SourceConsumer::handle_event(MonitorReport report) {
 
 void SourceConsumer::handle_event(ReaderReport report) {
   are_positions_verified_ = report.error.empty();
-  reader_error_ = std::move(report.error);
+  reader_report_ = std::move(report);
 }
 
 void SourceConsumer::handle_event(HaltRequest request) {
@@ -208,12 +232,18 @@ void SourceConsumer::append_anchor_updates(std::vector<MetadataUpdate>& updates)
   }
 }
 
+// The leader holds a batch only until its own timeout. If each were sent again on its own schedule,
+// it would expire just before its predecessor returns, and the partition would never catch up.
 void SourceConsumer::submit_batches() {
   const EpochTimeline& timeline = context_.get_timeline();
   const MonotonicTime now = context_.loop.get_time();
   for (auto entry = batches_.begin(); entry != batches_.end();) {
     auto& [id, pending] = *entry++;
-    if (pending.is_submitted || pending.retry_time > now) continue;
+    if (pending.is_submitted ||
+        (pending.retry_time > now && !resumed_partitions_.contains(pending.batch.partition))) {
+      continue;
+    }
+    resumed_partitions_.insert(pending.batch.partition);
     // A batch that was committed and then sent again is refused, so the position decides.
     const auto position = static_cast<std::int64_t>(timeline.get_position(
         make_stream_name(source_.name, pending.batch.partition), timeline.get_newest_epoch()));
@@ -225,6 +255,7 @@ void SourceConsumer::submit_batches() {
       submit_batch(id, pending);
     }
   }
+  resumed_partitions_.clear();
 }
 
 void SourceConsumer::submit_batch(std::uint64_t id, PendingBatch& pending) {
@@ -234,6 +265,7 @@ void SourceConsumer::submit_batch(std::uint64_t id, PendingBatch& pending) {
   updates.push_back({make_anchor_key(source_.name, batch.partition)});
   if (batch.anchor) updates.back().value = encode_source_record(*batch.anchor);
   append_binding_update(updates);
+  if (batch.previous_position == 0) append_caught_up_time_update(updates);
   context_.gateway.get_submitter().submit_batch(
       {.stream = make_stream_name(source_.name, batch.partition),
        .kind = StreamKind::kOffset,
@@ -275,6 +307,7 @@ void SourceConsumer::handle_outcome(std::uint64_t id, const Status& status) {
 void SourceConsumer::complete_batch(std::uint64_t id) {
   const auto node = batches_.extract(id);
   const PartitionBatch& batch = node.mapped().batch;
+  resumed_partitions_.insert(batch.partition);
   counters_->event_count += batch.event_count;
   counters_->tombstone_count += batch.tombstone_count;
   for (std::size_t index = 0; index < batch.match_counts.size(); ++index)
@@ -301,15 +334,17 @@ void SourceConsumer::advance_watermark() {
       });
   if (reached == unreached_samples_.rend()) return;
   // The first samples arrive before the reader has reported the topic's identity.
-  if (compare_identities(source_.definition.topic, source_.binding.identity, reached->identity))
+  if (compare_identities(source_.definition.topic, source_.binding.identity, reached->identity)) {
     source_.progress.watermark = reached->watermark;
+    source_.caught_up_time = reached->request_time;
+  }
   unreached_samples_.erase(unreached_samples_.begin(), reached.base());
 }
 
 std::string SourceConsumer::describe_error() const {
   if (!submit_error_.empty()) return submit_error_;
   if (!monitor_error_.empty()) return monitor_error_;
-  return reader_error_;
+  return reader_report_.error;
 }
 
 void SourceConsumer::send_heartbeat() {
@@ -321,11 +356,15 @@ void SourceConsumer::send_heartbeat() {
   if (are_positions_verified_ || !error.empty() || is_halted())
     source_.progress.end_offsets = end_offsets_;
   source_.progress.error = std::move(error);
-  source_.progress.has_client_error = !monitor_error_.empty() || !reader_error_.empty();
+  source_.progress.has_client_error =
+      !monitor_error_.empty() ||
+      (!reader_report_.error.empty() && !reader_report_.is_extending_timeout);
   source_.progress.heartbeat_id = context_.loop.generate_random();
   UpdateMetadata command{make_progress_updates(source_), lease_condition_};
   append_binding_update(command.updates);
   append_anchor_updates(command.updates);
+  if (source_.progress.watermark != SourceWatermark())
+    append_caught_up_time_update(command.updates);
   if (next_halt_cause_ && batches_.empty()) {
     const SourceLease lease{context_.server_id, context_.loop.generate_random(), *next_halt_cause_};
     command.updates.push_back({lease_condition_.key, encode_source_record(lease)});

@@ -6,6 +6,7 @@
 #include <deque>
 #include <map>
 #include <memory>
+#include <set>
 
 #include "gateway/gateway.h"
 #include "gateway/view/cluster_follower.h"
@@ -95,6 +96,8 @@ class SourceConsumer : public std::enable_shared_from_this<SourceConsumer> {
   std::int64_t reserve_buffers(ClientProperties& properties);
   void append_binding_update(std::vector<MetadataUpdate>& updates);
   void append_anchor_updates(std::vector<MetadataUpdate>& updates);
+  void initialize_caught_up_time(bool has_positions);
+  void append_caught_up_time_update(std::vector<MetadataUpdate>& updates) const;
   void update_priority();
   void submit_batches();
   void submit_batch(std::uint64_t id, PendingBatch& pending);
@@ -116,10 +119,11 @@ class SourceConsumer : public std::enable_shared_from_this<SourceConsumer> {
   // Of the capacity of the fetch queues and the pending batches.
   MemoryReservation reservation_{context_.memory, MemoryConsumer::kKafkaSources};
 
-  // kBackfill from when the source is far behind its topic until it has caught up.
   IngestPriority priority_ = IngestPriority::kLive;
   std::map<std::uint64_t, PendingBatch> batches_;  // Not yet accepted, in the reader's order.
   std::uint64_t next_batch_id_ = 0;
+  // A batch of these was accepted or sent again, so its successors ignore their `retry_time`.
+  std::set<std::size_t> resumed_partitions_;
   std::deque<EndOffsetSample> unreached_samples_;  // Oldest first.
   PartitionOffsets end_offsets_;
   std::optional<std::string> unsaved_binding_;
@@ -128,7 +132,7 @@ class SourceConsumer : public std::enable_shared_from_this<SourceConsumer> {
 
   bool has_monitor_report_ = false;  // Without one, a halt would save outdated end offsets.
   std::string monitor_error_;
-  std::string reader_error_;
+  ReaderReport reader_report_;
   std::string submit_error_;
   std::optional<std::string> next_halt_cause_;  // Of the lease that replaces this one.
   // Until the reader has verified the positions, comparing them with end offsets means nothing.

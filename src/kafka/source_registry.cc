@@ -4,6 +4,7 @@
 #include "gateway/commands/command_runner.h"
 #include "gateway/view/restore_state.h"
 #include "kafka/client/kafka_client.h"
+#include "kafka/client/start_time.h"
 #include "kafka/mapping/message_mapper.h"
 #include "kafka/state/client_properties.h"
 #include "kafka/state/source_secrets.h"
@@ -104,28 +105,6 @@ Status validate_rules(const MessageRules& rules, const Catalog& catalog) {
       kFourthClusterVersion, catalog.cluster_version);
 }
 
-// `end_offsets` were fetched earlier, so a message that arrives meanwhile is not skipped.
-Result<PartitionOffsets> resolve_start_time(KafkaClient& client, TimestampMs time,
-                                            const PartitionOffsets& end_offsets) {
-  Result<PartitionOffsets> offsets = client.find_offsets_at(time, end_offsets.size());
-  RETURN_IF_ERROR(offsets);
-  const Result<PartitionOffsets> earliest_offsets =
-      client.fetch_offsets(LogBoundary::kEarliest, end_offsets.size());
-  RETURN_IF_ERROR(earliest_offsets);
-  for (std::size_t partition = 0; partition < end_offsets.size(); ++partition) {
-    std::int64_t& offset = (*offsets)[partition];
-    if (offset < 0 || offset > end_offsets[partition]) offset = end_offsets[partition];
-    if (offset > 0 && offset <= (*earliest_offsets)[partition]) {
-      return make_error(ErrorCode::kInvalidRequest,
-                        "partition {} retains no message before the start's \"timestamp\", so the "
-                        "broker may have "
-                        "deleted later ones; give a later time, offsets, or \"earliest\"",
-                        partition);
-    }
-  }
-  return offsets;
-}
-
 }  // namespace
 
 Status SourceRegistry::fetch_topic_state(SourceDefinition& definition, bool needs_end_offsets,
@@ -161,7 +140,8 @@ Status SourceRegistry::fetch_topic_state(SourceDefinition& definition, bool need
   lookup.end_offsets = *std::move(offsets);
   lookup.identity = topic->identity;
   if (!definition.start_time) return {};
-  offsets = resolve_start_time(**client, *definition.start_time, *lookup.end_offsets);
+  offsets = resolve_start_time(context_.create_client, **client, definition, *lookup.end_offsets,
+                               request_timeout);
   RETURN_IF_ERROR(offsets);
   definition.start_offsets = *std::move(offsets);
   return {};
@@ -255,6 +235,9 @@ Result<Updates> SourceRegistry::build_put_updates(const std::string& name,
   if (starts_over) *binding = {};
   const bool has_started = has_positions || binding->earliest_offsets.has_value();
   bool is_binding_changed = starts_over;
+  bool has_new_offsets = false;
+  const bool is_at_expired_tombstone =
+      current && is_expired_tombstone_halt(current->lease.halt_cause);
   SourceState source{
       name, std::move(definition), {context_.server_id, context_.loop.generate_random()}};
   // Other brokers may have another log, with a backlog of any age.
@@ -291,6 +274,7 @@ Result<Updates> SourceRegistry::build_put_updates(const std::string& name,
                       lookup.end_offsets->size());
   } else {
     record_start_offsets(source.definition.start_offsets, *lookup.end_offsets, *binding);
+    has_new_offsets = true;
     if (binding->identity == TopicIdentity()) binding->identity = lookup.identity;
     is_binding_changed = true;
   }
@@ -303,6 +287,14 @@ Result<Updates> SourceRegistry::build_put_updates(const std::string& name,
        compute_lag(read_positions(timeline, name, timeline.get_newest_epoch()),
                    source.definition.start_offsets) > 0)) {
     updates.push_back(make_replay_barrier(timeline, name));
+  }
+  if (has_new_offsets && (!has_positions || is_at_expired_tombstone)) {
+    // The graph is declared to reflect the topic up to the new start.
+    updates.push_back({make_caught_up_time_key(name),
+                       encode_source_record(
+                           source.definition.start_time.value_or(context_.loop.get_wall_time()))});
+  } else if (starts_over) {
+    updates.push_back({make_caught_up_time_key(name)});
   }
   if (is_binding_changed)
     updates.push_back({make_binding_key(name), encode_source_record(*binding)});

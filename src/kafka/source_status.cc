@@ -50,7 +50,11 @@ SourceStatus compute_source_status(const Gateway& gateway, const SourceState& so
       source, read_positions(timeline, source.name, timeline.get_saved_epoch()));
   status.next_offsets.resize(std::max(status.next_offsets.size(), progress.end_offsets.size()));
   status.lag_offsets = compute_lag(status.next_offsets, progress.end_offsets);
-  status.lag_ms = gateway.get_freshness().find_source_lag_ms(progress.watermark, now);
+  // A later PUT may have reset the watermark of the saved epoch.
+  const std::optional<OldestWatermark> saved =
+      timeline.get_closed_entry().watermarks->find_oldest(std::span(&source.name, 1));
+  status.lag_ms = gateway.get_freshness().find_source_lag_ms(
+      std::min(saved.value_or(OldestWatermark()).watermark, progress.watermark), now);
   return status;
 }
 

@@ -20,6 +20,7 @@ MAX_VERSIONS = {0: 3, FETCH: 4, LIST_OFFSETS: 2, METADATA: 2, 11: 0, API_VERSION
 OFFSET_OUT_OF_RANGE, UNKNOWN_TOPIC, UNSUPPORTED_VERSION = 1, 3, 35
 LOG_APPEND_TIME, TRANSACTIONAL, CONTROL = 8, 16, 32
 ATTRIBUTES_INDEX = 22  # Of the byte with these flags in a record batch.
+TIMESTAMP_INDEX = 27  # Of the first timestamp in a record batch.
 PRODUCER_ID = 7
 
 
@@ -110,6 +111,13 @@ class PartitionLog:
             return self.stable_offset
         return len(self.batches)
 
+    def find_offset_at(self, timestamp_ms: int) -> int:
+        """Of the first record at or after `timestamp_ms`, or -1."""
+        for offset, batch in enumerate(self.batches):
+            if batch and struct.unpack_from(">q", batch, TIMESTAMP_INDEX)[0] >= timestamp_ms:
+                return offset
+        return -1
+
     def pack_fetch_result(self, fetch_offset: int, is_read_committed: bool) -> bytes:
         end_offset = len(self.batches)
         stable_offset = end_offset if self.stable_offset is None else self.stable_offset
@@ -124,6 +132,7 @@ class PartitionLog:
 
 class BrokerConnection(socketserver.StreamRequestHandler):
     def handle(self) -> None:
+        generation = self.server.connection_generation
         with contextlib.suppress(OSError, struct.error):
             while not self.server.is_stopped:
                 request = io.BytesIO(self.rfile.read(*read_fields(self.rfile, "i")))
@@ -131,6 +140,8 @@ class BrokerConnection(socketserver.StreamRequestHandler):
                 read_string(request)
                 time.sleep(0.02 * (api_key == FETCH))
                 with self.server.lock:
+                    if generation != self.server.connection_generation:
+                        return
                     body = self.build_response(api_key, version, request)
                 self.wfile.write(pack_fields("ii", len(body) + 4, correlation_id) + body)
 
@@ -161,14 +172,21 @@ class BrokerConnection(socketserver.StreamRequestHandler):
             end_offsets = self.server.reported_end_offsets or [
                 log.get_end_offset(is_read_committed) for log in logs
             ]
+
+            def find_offset(index: int, timestamp: int) -> int:
+                if timestamp >= 0:
+                    return logs[index].find_offset_at(timestamp)
+                return end_offsets[index] * (timestamp == -1)
+
             results = [
-                pack_fields("ihqq", index, 0, -1, end_offsets[index] * (timestamp == -1))
+                pack_fields("ihqq", index, 0, -1, find_offset(index, timestamp))
                 for index, timestamp in read_partition_requests(request, "iq")
             ]
         return bytes(4) + pack_array([pack_string(self.server.topic) + pack_array(results)])
 
     def build_topic_settings(self) -> bytes:
         settings = {"cleanup.policy": self.server.cleanup_policy, **self.server.election_settings}
+        settings["delete.retention.ms"] = str(self.server.tombstone_retention_ms)
         entries = [
             pack_string(name) + pack_string(value) + bytes(3) for name, value in settings.items()
         ]
@@ -182,7 +200,9 @@ class BrokerConnection(socketserver.StreamRequestHandler):
             + pack_string(replica.server_address[0])
             + pack_fields("ih", replica.server_address[1], -1)
             for replica in replicas
+            if not self.server.is_fenced
         ]
+        leader_id = -1 if self.server.is_fenced else replicas[0].broker_id
         replica_ids = pack_array([pack_fields("i", replica.broker_id) for replica in replicas])
         in_sync_ids = pack_array(
             [
@@ -191,7 +211,7 @@ class BrokerConnection(socketserver.StreamRequestHandler):
             ]
         )
         partitions = [
-            pack_fields("hii", 0, index, replicas[0].broker_id) + replica_ids + in_sync_ids
+            pack_fields("hii", 0, index, leader_id) + replica_ids + in_sync_ids
             for index in range(len(self.server.partitions))
         ]
         topic = pack_fields("h", 0 if partitions else UNKNOWN_TOPIC) + pack_string(
@@ -222,6 +242,9 @@ class ScriptedBroker(socketserver.ThreadingTCPServer):
         self.reported_end_offsets: list[int] = []  # If set, the reply to ListOffsets.
         self.partitions: list[PartitionLog] = []
         self.cleanup_policy = ""  # While it is empty, the broker has no topic settings.
+        self.tombstone_retention_ms = 86_400_000
+        self.is_fenced = False  # The metadata then lists no broker.
+        self.connection_generation = 0  # An increment closes the connections.
         self.requested_sizes: set[int] = set()  # The partitions' limits in fetch requests.
         self.uncommitted_fetch_sizes: set[int] = set()  # In partitions.
         self.lock = threading.Lock()

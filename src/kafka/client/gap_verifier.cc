@@ -1,4 +1,7 @@
 #include "kafka/client/gap_verifier.h"
+
+#include <absl/strings/numbers.h>
+
 #include "io/thread_runtime.h"
 
 namespace epochgraph {
@@ -11,16 +14,21 @@ constexpr Duration kRecordTimeout = 60s;
 constexpr std::int64_t kMaxReadAheadCount = 100'000;
 // Unless the topic is compacted, the rest of a larger aborted transaction is not fetched twice.
 constexpr std::size_t kMaxScannedBytes = std::size_t{8} << 20;
+constexpr std::int64_t kDefaultTombstoneRetentionMs = 24h / 1ms;
 
 }  // namespace
+
+void add_record_scan_properties(ClientProperties& properties) {
+  properties["queued.min.messages"] = "1000";
+  properties["consume.callback.max.messages"] = "1";
+}
 
 GapVerifier::GapVerifier(const KafkaClientFactory& create_client, SourceDefinition definition,
                          absl::AnyInvocable<bool()> is_stopped)
     : create_client_(create_client),
       definition_(std::move(definition)),
       is_stopped_(std::move(is_stopped)) {
-  definition_.properties["queued.min.messages"] = "1000";
-  definition_.properties["consume.callback.max.messages"] = "1";
+  add_record_scan_properties(definition_.properties);
 }
 
 Status GapVerifier::connect_client() {
@@ -51,7 +59,7 @@ Result<GapVerifier::GapScan> GapVerifier::restart_scan(std::int64_t first_offset
 }
 
 Status GapVerifier::verify_gap(std::int64_t first_offset, const TopicEntry& next_entry) {
-  if (!client_) RETURN_IF_ERROR(connect_client());
+  if (!client_ || client_->is_disconnected()) RETURN_IF_ERROR(connect_client());
   client_->poll_events();
   RETURN_IF_ERROR(update_cleanup_policy());
   const std::size_t partition = next_entry.partition;
@@ -113,13 +121,15 @@ Result<GapVerifier::GapScan> GapVerifier::scan_gap(std::int64_t first_offset,
 
 Result<LogRecord> GapVerifier::wait_for_record(std::size_t partition) {
   const auto deadline = get_thread_runtime().get_time() + kRecordTimeout;
-  while (!is_stopped_() && get_thread_runtime().get_time() < deadline) {
+  while (!is_stopped_() && !client_->is_disconnected() &&
+         get_thread_runtime().get_time() < deadline) {
     const Result<std::optional<LogRecord>> record = client_->poll_record(partition, kPollTimeout);
     RETURN_IF_ERROR(record);
     if (*record) return **record;
   }
   return make_error(ErrorCode::kUnavailable,
-                    "cannot read the transaction markers of partition {}: timed out", partition);
+                    "cannot read the transaction markers of partition {}: {}", partition,
+                    client_->is_disconnected() ? "no broker is connected" : "timed out");
 }
 
 Status GapVerifier::update_cleanup_policy() {
@@ -128,6 +138,8 @@ Status GapVerifier::update_cleanup_policy() {
   Result<TopicSettings> settings = client_->fetch_topic_settings();
   if (!settings && settings.get_error().code != ErrorCode::kForbidden) return settings.get_error();
   cleanup_policy_ = settings ? std::optional((*settings)["cleanup.policy"]) : std::nullopt;
+  if (!settings || !absl::SimpleAtoi((*settings)["delete.retention.ms"], &tombstone_retention_ms_))
+    tombstone_retention_ms_ = kDefaultTombstoneRetentionMs;
   cleanup_policy_expiry_ = now + kCleanupPolicyLifetime;
   client_->refresh_leaders();
   return {};

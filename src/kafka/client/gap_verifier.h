@@ -12,6 +12,9 @@
 
 namespace epochgraph {
 
+// For a client that calls restart_record_scan.
+void add_record_scan_properties(ClientProperties& properties);
+
 class GapVerifier {
  public:
   // `definition` has the prefetch limits of one partition. `create_client` outlives the verifier.
@@ -24,6 +27,8 @@ class GapVerifier {
   // Succeeds if each offset from `first_offset` up to that of `next_entry` holds a transaction
   // marker or an aborted message. Fails with kHaltCode if one holds nothing. Blocks.
   Status verify_gap(std::int64_t first_offset, const TopicEntry& next_entry);
+  // The topic's delete.retention.ms as of the last verify_gap, or Kafka's default if it is unknown.
+  std::int64_t get_tombstone_retention_ms() const { return tombstone_retention_ms_; }
 
  private:
   struct GapScan {
@@ -45,6 +50,7 @@ class GapVerifier {
   std::unique_ptr<KafkaClient> client_;               // Created at the first gap.
   std::map<std::size_t, std::int64_t> next_offsets_;  // Of the partitions that are being read.
   std::optional<std::string> cleanup_policy_;         // Absent without the permission to read it.
+  std::int64_t tombstone_retention_ms_ = 0;
   MonotonicTime cleanup_policy_expiry_;
 };
 

@@ -114,6 +114,15 @@ class KafkaClient {
   // librdkafka follows a new topic id or cluster id at the old offsets, and reports no error. This
   // is true before the first message of such another topic can be polled.
   virtual bool has_identity_changed() const = 0;
+  // True if the client had a connection to a broker, and has none now. After metadata that lists no
+  // broker, librdkafka never connects again.
+  virtual bool is_disconnected() const = 0;
+  // True if a connection was lost after the first start_partition, and one was opened afterwards.
+  // The broker may have returned with another log, which librdkafka detects only by a higher leader
+  // epoch. This is true before the first message of the new connection can be polled.
+  virtual bool has_reconnected() const = 0;
+  // With kReadCommitted.
+  virtual std::uint64_t get_fetched_bytes(std::size_t partition) const = 0;
   // With kReadCommitted. Does not set message_bytes and partition_count.
   virtual FetchVolume get_fetch_volume() const = 0;
   virtual std::size_t count_prefetched_entries() const = 0;

@@ -45,14 +45,21 @@ bool is_topic_id_change(std::string_view log_line) {
          !log_line.substr(index + kMarker.size()).starts_with(kZeroTopicId);
 }
 
-// The size of one partition's batches in a fetch response, or 0 for any other line.
-std::uint64_t parse_fetched_bytes(std::string_view log_line) {
+struct FetchedBatches {
+  std::size_t partition = 0;
+  std::uint64_t byte_count = 0;
+};
+
+// One partition's part of a fetch response. Has no bytes for any other line.
+FetchedBatches parse_fetched_batches(std::string_view log_line) {
   constexpr std::string_view kMarker = "] MessageSet size ";
   const std::size_t index = log_line.find(kMarker);
-  std::uint64_t byte_count = 0;
-  if (index != std::string_view::npos)
-    std::from_chars(log_line.begin() + index + kMarker.size(), log_line.end(), byte_count);
-  return byte_count;
+  FetchedBatches batches;
+  if (index == std::string_view::npos) return batches;
+  std::from_chars(log_line.begin() + (log_line.rfind('[', index) + 1), log_line.end(),
+                  batches.partition);
+  std::from_chars(log_line.begin() + index + kMarker.size(), log_line.end(), batches.byte_count);
+  return batches;
 }
 
 // Negative before the first record.
@@ -151,10 +158,11 @@ Result<std::unique_ptr<KafkaClient>> LibrdkafkaClient::create_client(
   client->message_event_ = FileDescriptor(eventfd(0, EFD_CLOEXEC | EFD_NONBLOCK));
   if (!client->message_event_.is_open()) return make_system_error("create", "an eventfd");
   ClientProperties properties = build_client_properties(definition);
+  properties["debug"] = "broker";  // For ConnectionTracker.
   if (isolation_level == IsolationLevel::kReadUncommitted) {
     properties["isolation.level"] = "read_uncommitted";
   } else {
-    properties["debug"] = "topic,msg";  // For is_topic_id_change and parse_fetched_bytes.
+    properties["debug"] += ",topic,msg";  // For is_topic_id_change and parse_fetched_batches.
   }
   if (const auto share = properties.find("max.partition.fetch.bytes"); share != properties.end())
     std::ignore = absl::SimpleAtoi(share->second, &client->fetch_share_);
@@ -203,12 +211,15 @@ void LibrdkafkaClient::record_error(rd_kafka_t* /*handle*/, int error, const cha
 // librdkafka repeats it.
 void LibrdkafkaClient::handle_log_line(const rd_kafka_t* handle, int level, const char* facility,
                                        const char* text) {
+  LibrdkafkaClient& client = *static_cast<LibrdkafkaClient*>(rd_kafka_opaque(handle));
+  client.connections_.handle_log_line(text);
   if (is_topic_id_change(text) ||
       (level < LOG_DEBUG && std::string_view(facility) == "CLUSTERID")) {
-    static_cast<LibrdkafkaClient*>(rd_kafka_opaque(handle))->has_identity_changed_ = true;
+    client.has_identity_changed_ = true;
   }
-  if (const std::uint64_t byte_count = parse_fetched_bytes(text); byte_count > 0) {
-    LibrdkafkaClient& client = *static_cast<LibrdkafkaClient*>(rd_kafka_opaque(handle));
+  if (const auto [partition, byte_count] = parse_fetched_batches(text); byte_count > 0) {
+    const std::lock_guard lock(client.fetched_bytes_mutex_);
+    client.fetched_bytes_[partition] += byte_count;
     client.batch_bytes_ += byte_count;
     if (byte_count > client.fetch_share_ / 2) {
       client.full_bytes_ += byte_count;
@@ -220,6 +231,12 @@ void LibrdkafkaClient::handle_log_line(const rd_kafka_t* handle, int level, cons
     }
   }
   if (level < LOG_DEBUG) spdlog::debug("librdkafka: {}: {}", facility, sanitize_broker_text(text));
+}
+
+std::uint64_t LibrdkafkaClient::get_fetched_bytes(std::size_t partition) const {
+  const std::lock_guard lock(fetched_bytes_mutex_);
+  const auto entry = fetched_bytes_.find(partition);
+  return entry == fetched_bytes_.end() ? 0 : entry->second;
 }
 
 void LibrdkafkaClient::poll_events() { rd_kafka_poll(handle_.get(), 0); }
@@ -508,6 +525,7 @@ Result<std::int64_t> LibrdkafkaClient::fetch_offset(LogBoundary boundary, std::s
 }
 
 Status LibrdkafkaClient::start_partition(std::size_t partition, std::int64_t offset) {
+  connections_.start_fetching();
   Queue queue(rd_kafka_queue_new(handle_.get()));
   const eventfd_t increment = 1;
   rd_kafka_queue_io_event_enable(queue.get(), message_event_.get_number(), &increment,

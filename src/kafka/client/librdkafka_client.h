@@ -4,10 +4,12 @@
 #include <librdkafka/rdkafka.h>
 
 #include <atomic>
+#include <mutex>
 #include <set>
 #include <vector>
 
 #include "io/file_descriptor.h"
+#include "kafka/client/connection_tracker.h"
 #include "kafka/client/kafka_client.h"
 #include "kafka/client/leader_confirmation.h"
 
@@ -50,6 +52,9 @@ class LibrdkafkaClient final : public KafkaClient {
   Status restart_record_scan(std::size_t partition, std::int64_t offset) override;
   Result<std::optional<LogRecord>> poll_record(std::size_t partition, Duration timeout) override;
   bool has_identity_changed() const override { return has_identity_changed_; }
+  bool is_disconnected() const override { return connections_.is_disconnected(); }
+  bool has_reconnected() const override { return connections_.has_reconnected(); }
+  std::uint64_t get_fetched_bytes(std::size_t partition) const override;
   FetchVolume get_fetch_volume() const override {
     return {batch_bytes_, oversized_count_, oversized_bytes_, 0,
             full_count_,  full_bytes_,      fetch_share_};
@@ -94,7 +99,10 @@ class LibrdkafkaClient final : public KafkaClient {
   bool are_settings_forbidden_ = false;
   std::chrono::steady_clock::time_point election_rules_expiry_;
   std::atomic<bool> has_identity_changed_ = false;
-  std::uint64_t fetch_share_ = UINT64_MAX;  // The property max.partition.fetch.bytes.
+  ConnectionTracker connections_;
+  mutable std::mutex fetched_bytes_mutex_;
+  std::map<std::size_t, std::uint64_t> fetched_bytes_;  // By partition.
+  std::uint64_t fetch_share_ = UINT64_MAX;              // The property max.partition.fetch.bytes.
   std::atomic<std::uint64_t> batch_bytes_ = 0;
   std::atomic<std::uint64_t> oversized_count_ = 0;
   std::atomic<std::uint64_t> oversized_bytes_ = 0;

@@ -43,7 +43,7 @@ TopicEntry convert_message(std::size_t partition, KafkaMessage& message) {
 
 Result<TopicDescription> TopicSession::connect_clients() {
   Result<std::unique_ptr<KafkaClient>> client =
-      create_client_(definition_, IsolationLevel::kReadUncommitted, kKafkaRequestTimeout);
+      create_client_(definition_, IsolationLevel::kReadCommitted, kKafkaRequestTimeout);
   RETURN_IF_ERROR(client);
   lookup_client_ = *std::move(client);
   lookup_client_->trust_in_sync_sets();
@@ -120,6 +120,7 @@ Result<PartitionOffsets> TopicSession::start_partitions(
     const std::int64_t search_offset =
         std::min(offset, std::max(offset - kAnchorSearchDistance, (*earliest_offsets)[index]));
     partitions_.push_back({offset, anchor, anchor ? anchor->offset : search_offset});
+    partitions_.back().skipped_end_offset = get_start_offset({}, index);
     partitions_.back().min_search_offset = (*earliest_offsets)[index];
     RETURN_IF_ERROR(fetch_client_->start_partition(index, partitions_.back().first_fetch_offset));
     if (anchor)
@@ -139,7 +140,7 @@ std::optional<TopicEntry> TopicSession::poll_entry(std::size_t partition) {
                         .status = make_error(ErrorCode::kUnavailable,
                                              "the topic id or the cluster id has changed")};
     }
-    if (!message) return std::nullopt;
+    if (!message || has_reconnected()) return std::nullopt;
     ++polled_count_;
     polled_bytes_ +=
         kRecordHeaderBytes + message->key.value_or("").size() + message->value.value_or("").size();
@@ -189,8 +190,8 @@ Result<bool> TopicSession::verify_entry(TopicEntry& entry) {
 
 Status TopicSession::verify_gap(const TopicEntry& entry) {
   Partition& partition = partitions_[entry.partition];
-  if (partition.has_removed_message || !gap_verifier_ || is_defect_injected(Defect::kPassOffsetGap))
-    return {};
+  if (!gap_verifier_ || is_defect_injected(Defect::kPassOffsetGap)) return {};
+  if (partition.has_removed_message && !may_have_lost_tombstones()) return {};
   if (!gap_verifier_->is_connected()) {
     // The first gap of `entry`'s partition gets a scan of its own, whose verdict is final.
     std::map<std::size_t, std::int64_t> first_offsets;
@@ -203,8 +204,20 @@ Status TopicSession::verify_gap(const TopicEntry& entry) {
   Status status = gap_verifier_->verify_gap(partition.next_offset, entry);
   if (status || status.get_error().code != kHaltCode || !definition_.rules.allows_compaction())
     return status;
+  if (may_have_lost_tombstones()) {
+    return make_expired_tombstone_halt({entry.partition, partition.next_offset},
+                                       gap_verifier_->get_tombstone_retention_ms());
+  }
   partition.has_removed_message = true;
   return {};
+}
+
+// Any other record that compaction removes has a successor.
+bool TopicSession::may_have_lost_tombstones() const {
+  if (definition_.rules.ignores_tombstones) return false;
+  return !caught_up_time_ || !gap_verifier_ ||
+         get_thread_runtime().get_wall_time() / 1ms - *caught_up_time_ >=
+             gap_verifier_->get_tombstone_retention_ms();
 }
 
 // Between its last anchor and the position, the source has read no other message.
@@ -218,10 +231,14 @@ Status TopicSession::verify_repeated_entry(const TopicEntry& entry) {
   }
   const std::optional<PartitionAnchor>& anchor = partition.anchor;
   if (!anchor) {
+    if (!is_end) {
+      partition.preceding_anchor = entry.anchor;
+      return {};
+    }
+    // The seek passes the messages of an open transaction.
+    if (partition.preceding_anchor) partition.preceding_anchor->is_last = false;
     // The leader decides whether the start offset is past its log, or only past a lagging end.
-    if (is_end) return fetch_client_->seek_partition(entry.partition, partition.next_offset, -1);
-    partition.preceding_anchor = entry.anchor;
-    return {};
+    return fetch_client_->seek_partition(entry.partition, partition.next_offset, -1);
   }
   const bool is_at_anchor = entry.get_offset() == anchor->offset;
   if (is_end) {
@@ -234,6 +251,8 @@ Status TopicSession::verify_repeated_entry(const TopicEntry& entry) {
     return {};
   }
   if (!is_at_anchor && !anchor->is_last) return {};
+  // Release 0.3.0 has saved anchors with `is_last` below an open transaction.
+  if (partition.has_matched_anchor && entry.get_offset() < partition.skipped_end_offset) return {};
   return record_divergence(
       entry.partition, fmt::format("the message at offset {} is not the one that the source read",
                                    entry.anchor.offset));
@@ -300,6 +319,19 @@ Result<bool> TopicSession::has_regained_leader() {
     if (partitions_[index].is_omitted && !lookup_client_->is_leaderless(index)) return true;
   }
   return false;
+}
+
+Status TopicSession::check_progress(StallDetector& detector, const PartitionOffsets& end_offsets) {
+  if (fetch_client_->is_disconnected())
+    return make_error(ErrorCode::kUnavailable,
+                      "the reader has lost its connections to the brokers");
+  std::vector<PartitionProgress> progress;
+  for (const Partition& partition : partitions_)
+    progress.push_back({partition.next_offset, fetch_client_->get_fetched_bytes(progress.size())});
+  return detector.check_progress(
+      progress, end_offsets,
+      [&] { return lookup_client_->fetch_offsets(LogBoundary::kEnd, partitions_.size()); },
+      get_thread_runtime().get_time());
 }
 
 FetchVolume TopicSession::estimate_fetch_volume() const {

@@ -6,6 +6,7 @@
 
 #include "kafka/client/fetch_sizer.h"
 #include "kafka/client/gap_verifier.h"
+#include "kafka/client/stall_detector.h"
 #include "kafka/client/topic_entry.h"
 
 namespace epochgraph {
@@ -25,6 +26,13 @@ class TopicSession {
   // A session omits the partitions that have no leader at its start. Returns whether one of them
   // has a leader by now. Asks the brokers at most once a second.
   Result<bool> has_regained_leader();
+
+  // If so, the session delivers nothing more, and the next one has to verify the logs again.
+  bool has_reconnected() const { return fetch_client_->has_reconnected(); }
+  // Fails if the session has stopped reading. Another client has just reported `end_offsets`.
+  Status check_progress(StallDetector& detector, const PartitionOffsets& end_offsets);
+  // See SourceState::caught_up_time.
+  void set_caught_up_time(std::optional<TimestampMs> time) { caught_up_time_ = time; }
 
   // Starts every partition, and returns the first offset that each of them will deliver.
   Result<PartitionOffsets> start_partitions(const std::vector<PartitionCursor>& cursors);
@@ -46,6 +54,7 @@ class TopicSession {
     std::int64_t first_fetch_offset = 0;
     std::optional<PartitionAnchor> preceding_anchor;  // Collected if there is no `anchor`.
     std::int64_t min_search_offset = 0;               // For `preceding_anchor`.
+    std::int64_t skipped_end_offset = 0;  // The source has started here, and read nothing below.
     bool has_matched_anchor = false;
     bool is_verified = false;
     bool is_omitted = false;
@@ -60,6 +69,7 @@ class TopicSession {
   // Returns whether `entry` is new, as opposed to read again.
   Result<bool> verify_entry(TopicEntry& entry);
   Status verify_gap(const TopicEntry& entry);
+  bool may_have_lost_tombstones() const;
   Status verify_repeated_entry(const TopicEntry& entry);
   bool has_diverged(std::size_t partition) const;
   Error diagnose_fetch_error(std::size_t partition, const KafkaMessage& message);
@@ -70,6 +80,7 @@ class TopicSession {
   TopicBinding& binding_;
   absl::AnyInvocable<bool()> is_stopped_;  // Until it moves to `gap_verifier_`.
   const std::size_t min_fetch_share_;
+  std::optional<TimestampMs> caught_up_time_;
   bool can_fetch_more_ = false;
   std::uint64_t polled_count_ = 0;
   std::uint64_t polled_bytes_ = 0;

@@ -2,10 +2,12 @@
 
 namespace epochgraph {
 
-void ReaderChannel::publish_view(CatalogPtr catalog, Epoch newest_epoch) {
+void ReaderChannel::publish_view(CatalogPtr catalog, Epoch newest_epoch,
+                                 std::optional<TimestampMs> caught_up_time) {
   const std::lock_guard lock(mutex_);
   catalog_ = std::move(catalog);
   newest_epoch_ = newest_epoch;
+  caught_up_time_ = caught_up_time;
 }
 
 void ReaderChannel::confirm_catalog(CatalogPtr catalog) {
@@ -70,6 +72,21 @@ std::size_t ReaderChannel::get_partition_count() const {
 void ReaderChannel::set_partition_count(std::size_t partition_count) {
   const std::lock_guard lock(mutex_);
   partition_count_ = partition_count;
+}
+
+std::optional<TimestampMs> ReaderChannel::get_caught_up_time() const {
+  const std::lock_guard lock(mutex_);
+  return caught_up_time_;
+}
+
+void ReaderChannel::set_end_offsets(PartitionOffsets end_offsets) {
+  const std::lock_guard lock(mutex_);
+  end_offsets_ = std::move(end_offsets);
+}
+
+std::optional<PartitionOffsets> ReaderChannel::take_end_offsets() {
+  const std::lock_guard lock(mutex_);
+  return std::exchange(end_offsets_, std::nullopt);
 }
 
 bool ReaderChannel::sleep_for(Duration duration) {

@@ -42,6 +42,7 @@ struct EndOffsetSample {
   SourceWatermark watermark;
   PartitionOffsets end_offsets;
   TopicIdentity identity;
+  TimestampMs request_time = 0;  // Wall time.
 };
 struct MonitorReport {
   Result<EndOffsetSample> sample;
@@ -49,6 +50,8 @@ struct MonitorReport {
 struct ReaderReport {
   // Empty once every partition is known to continue the log that the positions refer to.
   std::string error;
+  // The reader waits longer next time, which another gateway's reader would have to learn again.
+  bool is_extending_timeout = false;
 };
 // Follows the batches of all messages before the cause. An empty cause ends a halt.
 struct HaltRequest {
@@ -75,7 +78,8 @@ class ReaderChannel {
         condition_(runtime.create_condition_variable()) {}
 
   // For the event loop.
-  void publish_view(CatalogPtr catalog, Epoch newest_epoch);
+  void publish_view(CatalogPtr catalog, Epoch newest_epoch,
+                    std::optional<TimestampMs> caught_up_time);
   // `catalog` includes every change that was committed before the CatalogRequest.
   void confirm_catalog(CatalogPtr catalog);
   void release_bytes(std::size_t byte_count);
@@ -98,6 +102,10 @@ class ReaderChannel {
   Epoch get_newest_epoch() const;
   std::size_t get_partition_count() const;
   void set_partition_count(std::size_t partition_count);
+  std::optional<TimestampMs> get_caught_up_time() const;
+  void set_end_offsets(PartitionOffsets end_offsets);
+  // Returns each sample of the monitor at most once.
+  std::optional<PartitionOffsets> take_end_offsets();
   // Returns false after request_stop.
   bool sleep_for(Duration duration);
 
@@ -110,6 +118,8 @@ class ReaderChannel {
   const std::unique_ptr<ConditionVariable> condition_;
   CatalogPtr catalog_;
   Epoch newest_epoch_;
+  std::optional<TimestampMs> caught_up_time_;
+  std::optional<PartitionOffsets> end_offsets_;
   std::size_t pending_bytes_ = 0;
   std::size_t partition_count_ = 0;
   bool is_catalog_confirmed_ = false;

@@ -11,6 +11,8 @@ namespace {
 
 constexpr Duration kRetryDelay = 500ms;
 constexpr Duration kSampleInterval = 100ms;
+// The monitor replaces a client that fails for this long, although it has a connection.
+constexpr Duration kMonitorErrorTimeout = 10s;
 constexpr Duration kPollTimeout = 50ms;
 // Lets a trickle of messages share a batch; an epoch lasts at least as long.
 constexpr Duration kLingerTime = 2ms;
@@ -61,7 +63,7 @@ class TopicReader {
       if (status) continue;
       const Error& error = status.get_error();
       if (error.code != kHaltCode) {
-        channel_.post_event(ReaderReport{error.message});
+        channel_.post_event(ReaderReport{error.message, stall_detector_.is_extending_timeout()});
         delay = kRetryDelay;
       } else if (error.message == source_.lease.halt_cause) {
         channel_.post_event(ReaderReport());
@@ -92,8 +94,10 @@ class TopicReader {
     return converter_.set_catalog(catalog_);
   }
 
-  // Succeeds once the consumer stops, there are more partitions to read, or the fetch size changes.
+  // Succeeds once the consumer stops, there are more partitions to read, the fetch size changes, or
+  // the fetch client has reconnected.
   Status run_session() {
+    stall_detector_.start_session();
     // Only the newest schema may halt the source. Confirming it takes two round trips.
     if (!set_catalog(channel_.get_catalog()))
       RETURN_IF_ERROR(set_catalog(channel_.fetch_confirmed_catalog()));
@@ -106,6 +110,7 @@ class TopicReader {
     bool is_verified = false;
     for (Duration delay{}; channel_.sleep_for(delay) &&
                            channel_.get_partition_count() <= session.get_partition_count();) {
+      session.set_caught_up_time(channel_.get_caught_up_time());
       const std::vector<TopicEntry> chunk = poll_chunk(session);
       const Status status = add_chunk(chunk, session);
       post_batches();
@@ -115,6 +120,8 @@ class TopicReader {
         is_verified = true;
         channel_.post_event(ReaderReport());
       }
+      if (session.has_reconnected()) break;
+      RETURN_IF_ERROR(check_progress(session));
       const Result<bool> has_regained_leader = session.has_regained_leader();
       RETURN_IF_ERROR(has_regained_leader);
       if (*has_regained_leader ||
@@ -124,6 +131,20 @@ class TopicReader {
       delay = is_chunk_full_ || chunk.empty() ? Duration() : kLingerTime;
     }
     return {};
+  }
+
+  Status check_progress(TopicSession& session) {
+    if (is_chunk_full_) return {};
+    std::optional<PartitionOffsets> end_offsets = channel_.take_end_offsets();
+    if (!end_offsets) return {};
+    for (std::size_t partition = 0; partition < end_offsets->size(); ++partition) {
+      if (!is_polled(partition)) (*end_offsets)[partition] = 0;
+    }
+    return session.check_progress(stall_detector_, *end_offsets);
+  }
+
+  bool is_polled(std::size_t partition) const {
+    return !halted_message_ || halted_message_->partition == partition;
   }
 
   Status start_partitions(TopicSession& session) {
@@ -143,7 +164,7 @@ class TopicReader {
     is_chunk_full_ = false;
     for (std::size_t turn = 0; turn < session.get_partition_count(); ++turn) {
       const std::size_t partition = turn_count_++ % session.get_partition_count();
-      if (halted_message_ && halted_message_->partition != partition) continue;
+      if (!is_polled(partition)) continue;
       while (std::optional<TopicEntry> entry = session.poll_entry(partition)) {
         byte_count += entry->value.value_or("").size();
         entries.push_back(*std::move(entry));
@@ -280,6 +301,7 @@ class TopicReader {
   std::vector<PartitionCursor> cursors_;  // Including the batches that are not accepted yet.
   ReaderChannel& channel_;
   FetchSizer fetch_sizer_;
+  StallDetector stall_detector_;
   SchemaLoader schemas_;
   MessageConverter converter_{source_.definition, &schemas_.get_registry()};
   ConverterPool pool_{source_.definition, &schemas_.get_registry(), channel_,
@@ -295,14 +317,31 @@ class TopicReader {
 
 Result<EndOffsetSample> sample_end_offsets(KafkaClient& client, ReaderChannel& channel) {
   const SourceWatermark watermark = channel.get_newest_epoch();
+  const TimestampMs request_time = get_thread_runtime().get_wall_time() / 1ms;
   const Result<std::size_t> partition_count = client.confirm_leaders();
   RETURN_IF_ERROR(partition_count);
   channel.set_partition_count(*partition_count);
   Result<PartitionOffsets> end_offsets = client.fetch_offsets(LogBoundary::kEnd, *partition_count);
   RETURN_IF_ERROR(end_offsets);
+  channel.set_end_offsets(*end_offsets);
   return EndOffsetSample{watermark,
                          *std::move(end_offsets),
-                         {client.fetch_cluster_id(), client.get_confirmed_topic_id()}};
+                         {client.fetch_cluster_id(), client.get_confirmed_topic_id()},
+                         request_time};
+}
+
+// Returns once the consumer stops, or `client` has to be replaced.
+void report_samples(KafkaClient& client, ReaderChannel& channel) {
+  MonotonicTime success_time = get_thread_runtime().get_time();
+  do {
+    Result<EndOffsetSample> sample = sample_end_offsets(client, channel);
+    const MonotonicTime now = get_thread_runtime().get_time();
+    if (sample) success_time = now;
+    const bool has_failed =
+        !sample && (client.is_disconnected() || now - success_time > kMonitorErrorTimeout);
+    channel.post_event(MonitorReport{std::move(sample)});
+    if (has_failed) return;
+  } while (channel.sleep_for(kSampleInterval));
 }
 
 }  // namespace
@@ -324,9 +363,7 @@ void run_end_offset_monitor(const KafkaClientFactory& create_client,
       channel.post_event(MonitorReport{client.get_error()});
       continue;
     }
-    do {
-      channel.post_event(MonitorReport{sample_end_offsets(**client, channel)});
-    } while (channel.sleep_for(kSampleInterval));
+    report_samples(**client, channel);
   } while (channel.sleep_for(kRetryDelay));
 }
 

@@ -8,6 +8,7 @@ namespace {
 constexpr std::string_view kOffsetPrefix = "the message at offset ";
 constexpr std::string_view kPartitionPrefix = " of partition ";
 constexpr std::string_view kMappingPrefix = "the mapping does not compile: ";
+constexpr std::string_view kExpiredTombstonePrefix = "a tombstone may have expired unread: ";
 // The text after this marker may quote a message's values.
 constexpr std::string_view kInvalidMarker = " is invalid";
 constexpr std::string_view kTombstoneMarker = " is a tombstone";
@@ -62,6 +63,19 @@ Error make_node_delete_halt(MessagePosition position) {
 
 Error make_mapping_halt(std::string_view detail) {
   return make_error(kHaltCode, "{}{}", kMappingPrefix, detail);
+}
+
+Error make_expired_tombstone_halt(MessagePosition position, std::int64_t retention_ms) {
+  return make_error(
+      kHaltCode,
+      "{}compaction has removed a record of partition {} from offset {} on, and the source is not "
+      "known to have caught up within the topic's delete.retention.ms ({}). Delete the nodes and "
+      R"(edges whose keys the topic no longer has, and give the next offsets as "start")",
+      kExpiredTombstonePrefix, position.partition, position.offset, retention_ms);
+}
+
+bool is_expired_tombstone_halt(std::string_view halt_cause) {
+  return halt_cause.starts_with(kExpiredTombstonePrefix);
 }
 
 std::optional<MessagePosition> find_halted_message(std::string_view halt_cause) {

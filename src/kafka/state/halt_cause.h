@@ -26,6 +26,9 @@ Error make_invalid_message_halt(MessagePosition position, std::string_view detai
 Error make_tombstone_halt(MessagePosition position);
 Error make_node_delete_halt(MessagePosition position);
 Error make_mapping_halt(std::string_view detail);
+// `position` is the first offset of a gap.
+Error make_expired_tombstone_halt(MessagePosition position, std::int64_t retention_ms);
+bool is_expired_tombstone_halt(std::string_view halt_cause);
 
 // Absent unless the source has halted at a message, and has applied all before it in its partition.
 std::optional<MessagePosition> find_halted_message(std::string_view halt_cause);

@@ -87,6 +87,10 @@ std::string make_binding_key(std::string_view name) {
   return fmt::format("{}{}", kSourceBindingPrefix, name);
 }
 
+std::string make_caught_up_time_key(std::string_view name) {
+  return fmt::format("source/caught-up-time/{}", name);
+}
+
 std::string make_anchor_key(std::string_view name, std::size_t partition) {
   return fmt::format("{}{}/{}", kSourceAnchorPrefix, name, partition);
 }
@@ -169,6 +173,9 @@ Result<SourceState> read_source(const EpochTimeline& timeline, const std::string
   Result<TopicBinding> binding = read_binding(timeline, name);
   RETURN_IF_ERROR(binding);
   source.binding = *std::move(binding);
+  if (const std::string key = make_caught_up_time_key(name);
+      timeline.get_metadata().find_value(key))
+    RETURN_IF_ERROR(read_record(timeline, key, source.caught_up_time.emplace()));
   return source;
 }
 

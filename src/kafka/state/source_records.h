@@ -59,6 +59,10 @@ struct SourceState {
   SourceLease lease;
   SourceProgress progress;
   TopicBinding binding;
+  // The wall time at which the source last caught up, or began to read. Compaction keeps each
+  // unread tombstone of an applied message for the topic's delete.retention.ms from then on. Absent
+  // before the first batch, and in the state of release 0.3.0.
+  std::optional<TimestampMs> caught_up_time;
 
   bool is_handover_requested() const { return progress.handover_token == lease.token; }
 };
@@ -70,6 +74,7 @@ Status compare_identities(std::string_view topic, const TopicIdentity& expected,
 std::string make_definition_key(std::string_view name);
 // These outlive the source, as its stream positions do.
 std::string make_binding_key(std::string_view name);
+std::string make_caught_up_time_key(std::string_view name);
 std::string make_anchor_key(std::string_view name, std::size_t partition);
 std::string make_stream_name(std::string_view name, std::size_t partition);
 

@@ -81,7 +81,8 @@ class SimulatedKafkaClient final : public KafkaClient {
   }
   Result<TopicSettings> fetch_topic_settings() override {
     RETURN_IF_ERROR(fetch_partition_count());
-    return TopicSettings{{"cleanup.policy", topic_.is_compacted ? "compact" : "delete"}};
+    return TopicSettings{{"cleanup.policy", topic_.is_compacted ? "compact" : "delete"},
+                         {"delete.retention.ms", std::to_string(topic_.tombstone_retention / 1ms)}};
   }
 
   Status start_partition(std::size_t partition, std::int64_t offset) override {
@@ -103,7 +104,8 @@ class SimulatedKafkaClient final : public KafkaClient {
     const Duration latency = random_.draw_duration(1ms, 40ms + topic_.max_latency);
     get_thread_runtime().sleep_for(std::min(latency, timeout));
     for (auto& [partition, fetcher] : fetchers_) {
-      if (latency <= timeout && is_readable(partition))
+      if (latency <= timeout && is_readable(partition) &&
+          fetch_generation_ == topic_.fetch_generation)
         fetch_records(topic_.partitions[partition], fetcher);
     }
   }
@@ -119,6 +121,11 @@ class SimulatedKafkaClient final : public KafkaClient {
   }
 
   bool has_identity_changed() const override { return has_identity_changed_; }
+  bool is_disconnected() const override { return !is_connected(); }
+  bool has_reconnected() const override { return false; }
+  std::uint64_t get_fetched_bytes(std::size_t partition) const override {
+    return fetchers_.contains(partition) ? fetchers_.at(partition).offset : 0;
+  }
   FetchVolume get_fetch_volume() const override { return {}; }
   std::size_t count_prefetched_entries() const override { return 0; }
   void trust_in_sync_sets() override {}
@@ -206,6 +213,7 @@ class SimulatedKafkaClient final : public KafkaClient {
   const ServerId gateway_;
   const IsolationLevel isolation_level_;
   const Duration request_timeout_;
+  const std::uint64_t fetch_generation_ = topic_.fetch_generation;
   Random random_{get_thread_runtime().generate_random()};
   bool skips_leaderless_partitions_ = false;
   std::set<std::size_t> leaderless_partitions_;

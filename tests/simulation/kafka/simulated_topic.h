@@ -36,6 +36,9 @@ struct SimulatedTopic {
   std::multiset<ServerId> disconnected_gateways;
   Duration max_latency = 2ms;
   bool is_compacted = false;
+  Duration tombstone_retention = 24h;
+  // An increment stops the fetches of all existing clients for good, without an error.
+  std::uint64_t fetch_generation = 0;
 };
 
 // Its clients run on threads of the simulated gateway `gateway`. `topic` outlives their calls.
