@@ -46,6 +46,7 @@ With the release binary, a cluster was loaded, a key column was added to one typ
 ## Cost
 
 CPU seconds of `import` for a bulk load of 5 million edges with six columns, written by DuckDB. Four threads on a busy machine, three alternating runs; the noise exceeds most differences.
+In a profile of the CSV's validation with `--id-from`, the check of spellings takes 0.7%.
 
 | Input | 0.3.0 | With exact values and records |
 | --- | --- | --- |

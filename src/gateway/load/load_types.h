@@ -34,6 +34,8 @@ struct LoadRun {
   std::uint64_t number = 0;    // Unique in the load; the numbers need not be consecutive.
   std::uint64_t checksum = 0;  // compute_run_checksum
   std::string_view records;    // A record sequence of upserts.
+  // The types whose ids come from --id-from. The build fails if an edge of one has two rows.
+  TrailingField<std::vector<EdgeTypeId>> unique_edge_types;
 };
 
 inline std::uint64_t compute_run_checksum(std::uint64_t number, std::string_view records) {

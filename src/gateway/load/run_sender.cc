@@ -54,9 +54,14 @@ void RunSender::register_handlers() {
 Status RunSender::encode_run(const LoadRun& run, const Catalog& catalog, EncodedRun& encoded) {
   if (compute_run_checksum(run.number, run.records) != run.checksum)
     return make_error(ErrorCode::kInvalidRequest, "run {} does not match its checksum", run.number);
+  // A storage node of 0.3.0 would take them for a malformed run.
+  std::span<const EdgeTypeId> unique_edge_types;
+  if (run.unique_edge_types.value && catalog.cluster_version >= kFifthClusterVersion)
+    unique_edge_types = *run.unique_edge_types.value;
   Result<SplitRun> split =
       split_run(run.records, catalog,
-                is_restore_stream(run.stream) ? RunOrigin::kBackup : RunOrigin::kNewEvents);
+                is_restore_stream(run.stream) ? RunOrigin::kBackup : RunOrigin::kNewEvents,
+                unique_edge_types);
   if (!split) {
     return make_error(split.get_error().code, "run {}: {}", run.number, split.get_error().message);
   }

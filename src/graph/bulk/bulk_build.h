@@ -8,6 +8,7 @@
 #include <cstdint>
 #include <functional>
 #include <memory>
+#include <span>
 #include <string>
 #include <string_view>
 #include <utility>
@@ -37,8 +38,10 @@ struct SplitRun {
 enum class RunOrigin : std::uint8_t { kBackup, kNewEvents };
 
 // Fails with kInvalidRequest unless the record sequence `records` has only valid upserts.
+// So does the build, if runs that declare `unique_edge_types` have two upserts of such an edge.
 Result<SplitRun> split_run(std::string_view records, const Catalog& catalog,
-                           RunOrigin origin = RunOrigin::kNewEvents);
+                           RunOrigin origin = RunOrigin::kNewEvents,
+                           std::span<const EdgeTypeId> unique_edge_types = {});
 
 struct RunPiece {
   std::uint64_t run_number = 0;

@@ -16,7 +16,9 @@ Scalar find_value(const BulkRow& row, const RowLayout& layout, std::size_t colum
   return {};
 }
 
-// By key, and then in input order. Input that is ordered by id needs only the first pass.
+}  // namespace
+
+// Input that is ordered by id needs only the first pass.
 void sort_by_key(std::span<BulkRow> rows) {
   const auto is_less = [](const BulkRow& left, const BulkRow& right) {
     const std::strong_ordering order = left.key <=> right.key;
@@ -24,8 +26,6 @@ void sort_by_key(std::span<BulkRow> rows) {
   };
   if (!std::ranges::is_sorted(rows, is_less)) std::ranges::sort(rows, is_less);
 }
-
-}  // namespace
 
 std::span<const PropertyUpdate> RowCombiner::combine_node_rows(LabelId label,
                                                                std::span<const BulkRow> rows) {

@@ -9,6 +9,9 @@
 
 namespace epochgraph::graph_internal {
 
+// By key, and then in input order.
+void sort_by_key(std::span<BulkRow> rows);
+
 class RowCombiner {
  public:
   // The upserts belong to an epoch with `timestamp`. `bucket` has their groups.

@@ -16,6 +16,7 @@
 #include <string_view>
 #include <vector>
 
+#include "base/trailing_field.h"
 #include "graph/bulk/bulk_build.h"
 
 namespace epochgraph::graph_internal {
@@ -70,6 +71,8 @@ struct RunHeader {
   std::vector<RunShape> shapes;
   std::vector<RunColumn> columns;
   std::vector<std::string_view> texts;  // Short property values that occur repeatedly.
+  // From cluster version 5 on. See LoadRun::unique_edge_types.
+  TrailingField<std::vector<EdgeTypeId>> unique_edge_types;
 };
 
 struct RunSegment {

@@ -18,6 +18,10 @@ class RunPacker {
   void add_node(std::size_t bucket, const Record& record);
   void add_half_edge(std::size_t bucket, const Record& record, EdgeDirection direction,
                      const NodeKey& neighbor);
+  // Applies to the current part.
+  void declare_unique_edges(std::span<const EdgeTypeId> types) {
+    if (!types.empty()) header_.unique_edge_types.value.emplace(types.begin(), types.end());
+  }
   // Also begins the next part.
   RunPart take_part();
 

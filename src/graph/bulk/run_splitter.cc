@@ -19,7 +19,8 @@ class RunSplitter {
   explicit RunSplitter(const Catalog& catalog)
       : catalog_(catalog), packer_(catalog.schema), routes_(catalog.get_partition_count()) {}
 
-  SplitRun split_records(std::string_view records, RunOrigin origin) {
+  SplitRun split_records(std::string_view records, RunOrigin origin,
+                         std::span<const EdgeTypeId> unique_edge_types) {
     SplitRun run;
     for (ByteReader reader(records); !reader.is_at_end(); ++run.row_count) {
       const std::string_view bytes = reader.read_string();
@@ -31,8 +32,10 @@ class RunSplitter {
       if (origin == RunOrigin::kNewEvents) check_new_event(run.row_count);
       route_record(bytes);
     }
-    for (std::vector<Route>& routes : routes_)
+    for (std::vector<Route>& routes : routes_) {
+      if (!routes.empty()) packer_.declare_unique_edges(unique_edge_types);
       run.partitions.push_back(pack_part(std::exchange(routes, {}), false));
+    }
     run.replicated = pack_part(replicated_routes_, true);
     run.index_bytes.assign(index_bytes_.begin(), index_bytes_.end());
     return run;
@@ -120,8 +123,10 @@ class RunSplitter {
 
 }  // namespace
 
-Result<SplitRun> split_run(std::string_view records, const Catalog& catalog, RunOrigin origin) {
-  return catch_error([&] { return RunSplitter(catalog).split_records(records, origin); });
+Result<SplitRun> split_run(std::string_view records, const Catalog& catalog, RunOrigin origin,
+                           std::span<const EdgeTypeId> unique_edge_types) {
+  return catch_error(
+      [&] { return RunSplitter(catalog).split_records(records, origin, unique_edge_types); });
 }
 
 }  // namespace epochgraph

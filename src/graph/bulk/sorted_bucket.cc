@@ -8,6 +8,7 @@
 #include <tuple>
 
 #include "base/hash.h"
+#include "graph/bulk/unique_edges.h"
 #include "graph/nodes/node_record.h"
 
 namespace epochgraph::graph_internal {
@@ -53,6 +54,7 @@ void SortedBucket::GroupSize::add_row(const Scalar& edge_id, SegmentReader& read
 void SortedBucket::visit_groups(std::span<const BucketSegment> segments,
                                 absl::FunctionRef<void(const RowGroup&)> visitor) {
   segments_ = segments;
+  const UniqueEdgeChecker checker(catalog_.schema, segments);
   count_rows();
   std::uint64_t total_bytes = 0;
   for (const GroupSize& size : sizes_) total_bytes += size.compute_bytes();
@@ -72,7 +74,10 @@ void SortedBucket::visit_groups(std::span<const BucketSegment> segments,
     const BuildMemory::Reservation reservation = memory_.reserve_bytes(pass_bytes / 2 * 3);
     allocate_groups(remaining.first(count));
     scatter_rows();
-    for (const std::uint32_t index : remaining.first(count)) visitor(groups_[index]);
+    for (const std::uint32_t index : remaining.first(count)) {
+      checker.check_group(groups_[index]);
+      visitor(groups_[index]);
+    }
     extra_memory_.release();
     remaining = remaining.subspan(count);
   }

@@ -69,6 +69,7 @@ class SortedBucket {
       : catalog_(catalog), memory_(memory) {}
 
   // Visits the groups in the order of node and list. Each is valid only during its call.
+  // Each has passed a UniqueEdgeChecker.
   void visit_groups(std::span<const BucketSegment> segments,
                     absl::FunctionRef<void(const RowGroup&)> visitor);
   // Valid as long as the visited group.

@@ -192,7 +192,12 @@ void ServerLoad::handle_failure(PartitionId partition, const Error& error) {
     resource_status_ = Error{ErrorCode::kLimitExceeded, error.message};
     waiting_work_ = is_disk_full(error) ? WaitingWork::kCheckpointWrite : WaitingWork::kBulkBuild;
     retry_time_ = context_.loop.get_time() + kResourceRetryDelay;
-  } else if (error.code == ErrorCode::kDataLoss) {
+  } else if (error.code == ErrorCode::kInvalidRequest && !catalog_->load->is_committed()) {
+    // The runs are sealed, so only an abort ends this.
+    spdlog::error("the bulk load cannot be built: {}", error.message);
+    input_status_ = error;
+  } else if (error.code == ErrorCode::kDataLoss || error.code == ErrorCode::kInvalidRequest) {
+    // A majority may have committed runs that were sent before the cluster had version 5.
     spdlog::error("{}; recovering the runs from peers", error.message);
     discard_runs(partition);
   } else {
@@ -218,7 +223,7 @@ bool ServerLoad::reserve_build_threads(PartitionId partition) {
 }
 
 void ServerLoad::start_builds() {
-  if (!resource_status_) return;
+  if (!resource_status_ || (!input_status_ && !catalog_->load->is_committed())) return;
   if (replicated_pin_ == nullptr) {
     if (has_all_runs(kReplicatedSliceId) && reserve_build_threads(kReplicatedSliceId))
       start_replicated_build();
@@ -372,7 +377,7 @@ LoadReport ServerLoad::make_report(const LoadReportRequest& request) const {
     if (disk_status && has_all_runs(partition) && has_all_runs(kReplicatedSliceId))
       replica.state_hash = state.state_hash;
     for (const Status& status : {resource_status_, disk_status, check_repair(kReplicatedSliceId),
-                                 check_repair(partition)}) {
+                                 check_repair(partition), input_status_}) {
       if (!status && !replica.state_hash) replica.error = status.get_error();
     }
     report.replicas.push_back(std::move(replica));

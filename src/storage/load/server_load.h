@@ -100,6 +100,7 @@ class ServerLoad {
   std::uint64_t checkpoint_bytes_ = 0;
   // A lack of memory or disk space, which delays builds and checkpoints until `retry_time_`.
   Status resource_status_;
+  Status input_status_;  // An error if the rows contradict what their loaders have declared.
   MonotonicTime retry_time_;
   std::optional<WaitingWork> waiting_work_;
   const std::shared_ptr<std::atomic<bool>> is_cancelled_ = std::make_shared<std::atomic<bool>>();

@@ -12,6 +12,22 @@ constexpr std::uint64_t kMinBulkRowCount = 1'000'000;
 constexpr std::size_t kBlocksPerRun = 16;
 constexpr int kShardPositionShift = 48;
 
+// Those of which no file has an id column, whose rows may repeat an edge.
+std::vector<EdgeTypeId> list_derived_edge_types(const ImportFiles& files, const Schema& schema) {
+  std::map<std::string, bool> are_ids_derived;
+  for (const FileSummary& file : files.summarize_files()) {
+    const ImportSource& source = file.header->get_source();
+    if (source.is_edge_file())
+      are_ids_derived.emplace(source.name, true).first->second &= file.header->has_derived_ids();
+  }
+  std::vector<EdgeTypeId> types;
+  for (const auto& [name, is_derived] : are_ids_derived) {
+    if (const std::optional<EdgeTypeId> type = schema.find_edge_type(name); type && is_derived)
+      types.push_back(*type);
+  }
+  return types;
+}
+
 }  // namespace
 
 BulkImport::BulkImport(const BulkLoadOptions& options, bool is_sharded, const ImportFiles& files,
@@ -58,6 +74,9 @@ bool BulkImport::begin_import(bool is_online) {
 
 void BulkImport::send_runs() {
   const Schema schema = load_.fetch_schema();
+  // Validation has compared the keys within the shard.
+  if (auto types = list_derived_edge_types(files_, schema); shard_.count > 1 && !types.empty())
+    load_.set_unique_edge_types(std::move(types));
   ProgressBar progress("Loading", files_.get_row_count());
   std::vector<EventBatch> runs(files_.get_thread_count());
   const auto add_block = [&](const ImportedEvents& events) {

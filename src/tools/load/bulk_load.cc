@@ -153,7 +153,7 @@ bool BulkLoad::upload_run(std::size_t thread_index, const StoredRun& run,
   const bool is_probe = is_shard_finished();
   const std::string body =
       encode_to_string(LoadRun{is_probe ? std::string(share_.stream.size(), '\0') : share_.stream,
-                               run.number, run.checksum, records});
+                               run.number, run.checksum, records, unique_edge_types_});
   if (body.size() >= refused_body_size_ && run.row_count > 1) return false;
   if (is_probe && body.size() <= accepted_body_size_) return true;
   const Result<std::string> reply = send_step("/runs", body, thread_index);

@@ -51,6 +51,10 @@ class BulkLoad {
   // `first_position`, which no other row of the load has. Rows combine in position order.
   void send_run(std::size_t thread_index, std::uint64_t first_position, std::uint64_t row_count,
                 std::string_view records);
+  // Before send_run. See LoadRun::unique_edge_types.
+  void set_unique_edge_types(std::vector<EdgeTypeId> types) {
+    unique_edge_types_.value = std::move(types);
+  }
   // Before finish_shard. See FinishLoadShare::record_stream.
   void set_record_stream(std::string stream) { share_.record_stream.value = std::move(stream); }
   // Requires send_run for every run of the shard, also for those of an earlier attempt.
@@ -77,6 +81,7 @@ class BulkLoad {
   LoadStatus initial_status_;
   Epoch load_epoch_;  // Read after the load had begun.
   std::vector<StoredRun> stored_runs_;
+  TrailingField<std::vector<EdgeTypeId>> unique_edge_types_;
   std::atomic<bool> is_shard_finished_ = false;
   std::atomic<std::size_t> accepted_body_size_ = 0;
   std::atomic<std::size_t> refused_body_size_ = SIZE_MAX;
