@@ -33,4 +33,4 @@ The refusal is `UNAVAILABLE`, because producers keep and retry such a request, a
 **Tests.** `LoggedPositionsTest` is a seeded property test over histories with upgrades, restores and lost epochs. `tests/cluster/backup/test_recovery_proofs.py` runs the commands.
 
 **Cost.** Each storage node logs up to 11 more bytes per stream and epoch, and a Kafka partition's name, offset and anchor. A sequencer keeps 32 bytes per stream and retained epoch.
-The effect on throughput was not measured. Nothing restores an event whose copies are all gone, and a position that the operator misstates still loses or repeats events.
+The effect on throughput was not measured. Nothing restores an event whose copies are all gone, and a misstated position of an unproven stream still loses or repeats events.

@@ -21,6 +21,7 @@ struct VerifyOptions {
 };
 
 void run_prepare(const BackupOptions& options) {
+  if (options.directory.empty()) throw CLI::RequiredError("--to");
   fmt::print("{}\n", prepare_sharded_backup(options));
 }
 

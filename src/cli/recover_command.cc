@@ -67,16 +67,24 @@ PositionMap parse_positions(const std::vector<std::string>& arguments) {
   return positions;
 }
 
+// No node starts in `data_directories` until the descriptors are closed.
+std::vector<FileDescriptor> lock_data_directories(
+    const std::vector<std::string>& data_directories) {
+  std::vector<FileDescriptor> locks;
+  for (const std::string& directory : data_directories) {
+    // Any other directory gets no lock file.
+    get_or_throw(read_directory_identity(directory));
+    locks.push_back(get_or_throw(lock_data_directory(directory)));
+  }
+  return locks;
+}
+
 std::vector<StoppedNode> identify_nodes(const std::vector<std::string>& data_directories) {
   PosixFileSystem file_system;
   std::vector<StoppedNode> nodes;
   std::string fingerprint;
   std::optional<LogId> log_id;
   for (const std::string& directory : data_directories) {
-    if (const std::optional<pid_t> owner = find_data_directory_owner(directory)) {
-      throw_error(ErrorCode::kUnavailable, "the data directory {} is in use by process {}",
-                  directory, *owner);
-    }
     const DirectoryIdentity identity = get_or_throw(read_directory_identity(directory));
     const std::optional<LogId> node_log_id = read_log_id(file_system, directory);
     if (nodes.empty()) fingerprint = identity.fingerprint;
@@ -120,9 +128,10 @@ void check_one_history(const HistoryChain& chain) {
 }
 
 // Returns the causes for which the backup may lack acknowledged events, all stated by the operator.
-std::vector<std::string> check_loss_causes(const RecoveryPlan& plan,
-                                           const RecoverOptions& options) {
+std::vector<std::string> check_loss_causes(const RecoveryPlan& plan, const RecoverOptions& options,
+                                           const std::vector<std::string>& stream_causes) {
   std::vector<std::string> causes = plan.get_loss_causes();
+  causes.insert(causes.end(), stream_causes.begin(), stream_causes.end());
   if (!causes.empty() && !options.allows_loss) {
     throw_error(ErrorCode::kDataLoss,
                 "the backup may lack acknowledged events:\n  {}\nAdd the missing directories, or "
@@ -175,13 +184,36 @@ void apply_logged_positions(const RecoveryPlan& plan, CopyOnWriteMap<StreamState
   metadata[make_proven_stream_key(marker)] = "";
 }
 
-void recover_streams(const RecoveryPlan& plan, const PositionMap& stated_positions,
-                     bool are_positions_complete, BackupManifest& manifest) {
+// Raises only the streams whose position is unproven. For any other stream, a higher stated
+// position proves that the graph lacks acknowledged events. Returns those loss causes.
+std::vector<std::string> apply_stated_positions(const PositionMap& stated_positions,
+                                                ReplicatedState& state, MetadataMap& metadata) {
+  std::vector<std::string> loss_causes;
+  for (const auto& [name, seq] : stated_positions) {
+    const std::uint64_t position = state.get_stream(name).get_position();
+    // A lower `seq` is outdated, and proves nothing.
+    if (seq < position) continue;
+    std::optional<std::string>& proof = metadata[make_proven_stream_key(name)];
+    if (seq > position && (proof || !metadata[std::string(kUnprovenPositionsKey)])) {
+      loss_causes.push_back(fmt::format(
+          "the files lack the events {} to {} of stream {}, which its producer must send again",
+          position + 1, seq, quote_text(name)));
+      continue;
+    }
+    if (seq > position) state.streams.edit_value(name).jump_to(seq);
+    proof = "";
+  }
+  return loss_causes;
+}
+
+// Returns the loss causes that `stated_positions` prove.
+std::vector<std::string> recover_streams(const RecoveryPlan& plan,
+                                         const PositionMap& stated_positions,
+                                         bool are_positions_complete, BackupManifest& manifest) {
   ReplicatedState state = plan.get_sequencer_state().value_or(ReplicatedState());
   ManifestExtension& extension = manifest.extension;
   MetadataMap metadata;
   state.metadata.visit_entries([&](const std::string& key, const raft::SharedBytes& value) {
-    if (key == kRestoreRecordKey) extension.gaps = decode_restore_record(value.get_view()).gaps;
     if (is_restorable_key(key)) metadata[key] = value.get_view();
   });
   if (state.position.epoch < manifest.epoch) {
@@ -191,11 +223,7 @@ void recover_streams(const RecoveryPlan& plan, const PositionMap& stated_positio
   apply_logged_positions(plan, state.streams, metadata);
   if (const std::optional<MetadataUpdate> entry = state.make_backup_request_time())
     metadata[entry->key] = entry->value;
-  for (const auto& [name, seq] : stated_positions) {
-    if (seq > state.get_stream(name).get_position()) state.streams.edit_value(name).jump_to(seq);
-    // A lower `seq` is outdated, and proves nothing.
-    if (seq == state.get_stream(name).get_position()) metadata[make_proven_stream_key(name)] = "";
-  }
+  std::vector<std::string> loss_causes = apply_stated_positions(stated_positions, state, metadata);
 
   state.streams.visit_entries([&](const std::string& name, const StreamState& stream) {
     if (is_restore_stream(name)) return;
@@ -212,6 +240,7 @@ void recover_streams(const RecoveryPlan& plan, const PositionMap& stated_positio
        get_or_throw(format_saved_definitions(extension.source_metadata))) {
     manifest.sources.push_back({name, definition_json});
   }
+  return loss_causes;
 }
 
 void export_section(const Snapshot& snapshot, PartitionId partition, ExportSection section,
@@ -272,6 +301,7 @@ void assume_latest_request_time(const RecoveryPlan& plan, BackupManifest& manife
 }
 
 void recover_backup(const RecoverOptions& options) {
+  if (options.output_directory.empty()) throw CLI::RequiredError("--to");
   const PositionMap positions = parse_positions(options.positions);
   for (const auto& [name, seq] : positions) {
     // A restored stream SOURCE/PARTITION without event hashes counts as that of a Kafka source.
@@ -281,20 +311,24 @@ void recover_backup(const RecoverOptions& options) {
         "`epochgraph backup confirm` after the restore",
         quote_text(name)));
   }
+  const std::vector<FileDescriptor> locks = lock_data_directories(options.data_directories);
   const std::vector<StoppedNode> nodes = identify_nodes(options.data_directories);
   const BackupDirectory directory(options.output_directory);
   directory.remove_unfinished_files();
   RecoveryPlan plan(nodes);
   if (!options.assumes_one_history) check_one_history(plan.get_history_chain());
-  const std::string loss_causes = fmt::to_string(fmt::join(check_loss_causes(plan, options), "; "));
-  if (!loss_causes.empty())
-    fmt::print(stderr, "Warning: the backup may lack acknowledged events: {}\n", loss_causes);
 
   BackupManifest manifest{.epoch = plan.get_epoch(),
                           .schema_json = format_schema_json(plan.get_catalog().schema)};
-  recover_streams(plan, positions, options.are_positions_complete, manifest);
-  if (!loss_causes.empty())
+  manifest.extension.gaps = plan.list_epoch_gaps();
+  const std::vector<std::string> stream_causes =
+      recover_streams(plan, positions, options.are_positions_complete, manifest);
+  const std::string loss_causes =
+      fmt::to_string(fmt::join(check_loss_causes(plan, options, stream_causes), "; "));
+  if (!loss_causes.empty()) {
+    fmt::print(stderr, "Warning: the backup may lack acknowledged events: {}\n", loss_causes);
     manifest.extension.source_metadata.push_back({std::string(kLossCausesKey), loss_causes});
+  }
   export_partitions(plan, options.output_directory, manifest);
   assume_latest_request_time(plan, manifest);
   write_backup_manifest(options.output_directory, manifest);

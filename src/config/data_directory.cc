@@ -24,23 +24,6 @@ constexpr Duration kLockTimeout = 5s;
 
 std::string get_lock_path(const std::string& directory) { return directory + "/lock"; }
 
-Result<FileDescriptor> lock_directory(const std::string& directory) {
-  const std::string path = get_lock_path(directory);
-  FileDescriptor file(open(path.c_str(), O_RDWR | O_CREAT | O_CLOEXEC, 0640));
-  if (!file.is_open()) return make_system_error("open", path);
-  const auto deadline = std::chrono::steady_clock::now() + kLockTimeout;
-  struct flock lock{.l_type = F_WRLCK};
-  while (fcntl(file.get_number(), F_SETLK, &lock) != 0) {
-    if (errno != EAGAIN && errno != EACCES) return make_system_error("lock", path);
-    if (std::chrono::steady_clock::now() > deadline) {
-      return make_error(ErrorCode::kUnavailable, "the data directory {} is in use by process {}",
-                        directory, find_data_directory_owner(directory).value_or(0));
-    }
-    std::this_thread::sleep_for(10ms);
-  }
-  return file;
-}
-
 // `remedy` ends the error message for a corrupt `text`.
 Result<DirectoryIdentity> parse_identity(const std::string& text, const std::string& directory,
                                          std::string_view remedy) {
@@ -138,10 +121,29 @@ Status store_identity_log_id(const std::string& directory, const std::optional<L
   return replace_whole_file(directory + "/identity", format_identity(kDirectoryVersion, *identity));
 }
 
+Result<FileDescriptor> lock_data_directory(const std::string& directory) {
+  const std::string path = get_lock_path(directory);
+  FileDescriptor file(open(path.c_str(), O_RDWR | O_CREAT | O_CLOEXEC, 0640));
+  if (!file.is_open()) return make_system_error("open", path);
+  const auto deadline = std::chrono::steady_clock::now() + kLockTimeout;
+  struct flock lock{.l_type = F_WRLCK};
+  while (fcntl(file.get_number(), F_SETLK, &lock) != 0) {
+    if (errno != EAGAIN && errno != EACCES) return make_system_error("lock", path);
+    if (std::chrono::steady_clock::now() > deadline) {
+      const std::optional<pid_t> owner = find_data_directory_owner(directory);
+      return make_error(
+          ErrorCode::kUnavailable, "the data directory {} is in use by {}", directory,
+          owner ? fmt::format("process {}", *owner) : "a process of another container or machine");
+    }
+    std::this_thread::sleep_for(10ms);
+  }
+  return file;
+}
+
 Result<FileDescriptor> open_data_directory(const std::string& directory,
                                            const ClusterConfig& config, const NodeConfig& node) {
   RETURN_IF_ERROR(PosixFileSystem().create_directories(directory));
-  Result<FileDescriptor> lock = lock_directory(directory);
+  Result<FileDescriptor> lock = lock_data_directory(directory);
   RETURN_IF_ERROR(lock);
   RETURN_IF_ERROR(check_identity(directory, config, node));
   return lock;

@@ -12,6 +12,9 @@
 
 namespace epochgraph {
 
+// Fails if another process keeps the lock for 5 s. The lock lasts until the descriptor is closed.
+Result<FileDescriptor> lock_data_directory(const std::string& directory);
+
 // Creates `directory` if needed, locks it, and refuses it if it belongs to another node or cluster
 // or has a newer format. The lock lasts until the descriptor is closed.
 Result<FileDescriptor> open_data_directory(const std::string& directory,
@@ -37,8 +40,8 @@ Status store_identity_log_id(const std::string& directory, const std::optional<L
 std::string make_restart_record_key(const std::string& directory, std::string_view fingerprint,
                                     ServerId id);
 
-// The process that has `directory` open. Must not be called by that process, which would lose the
-// lock.
+// The process that has `directory` open, if it is in this PID namespace. Must not be called by that
+// process, which would lose the lock.
 std::optional<pid_t> find_data_directory_owner(const std::string& directory);
 
 // Part of cluster creation: prepares the directory of an initial node before its first start.

@@ -1,6 +1,13 @@
-"""Open bugs of streams."""
+"""Open bugs of streams and recoveries."""
+
+from pathlib import Path
 
 import pytest
+
+from cluster.backup.test_backup_recovery import SINGLE_LAYOUT, StartCluster, run_recovery
+from cluster.backup.test_recovery_proofs import copy_stopped_directories
+from harness.kafka_source import make_people
+from harness.model import SCHEMA
 
 NOOP = {"op": "noop"}
 
@@ -12,3 +19,14 @@ def test_stream_limit_leaves_a_way_to_add_streams(start_cluster):
     client.append_events([NOOP], "finished")
     client.send_request("DELETE", "/v1/streams/finished")
     assert client.post_events("new", [NOOP], 1).status == 200
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="R1")
+def test_old_disks_are_refused_without_a_stated_position(
+    start_cluster: StartCluster, tmp_path: Path
+) -> None:
+    cluster = start_cluster(**SINGLE_LAYOUT)
+    cluster.create_client().put_schema(SCHEMA)
+    old_directories = copy_stopped_directories(cluster, tmp_path / "old")
+    cluster.create_client().append_events(make_people([1]))
+    assert run_recovery(old_directories, tmp_path / "backup", check=False).returncode == 1

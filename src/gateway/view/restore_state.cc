@@ -72,11 +72,14 @@ Status check_restore_allows_query(const TimelineView& timeline, const QueryOptio
   const std::vector<EpochGap> gaps = find_restore_record(timeline).value_or(RestoreRecord()).gaps;
   for (const EpochGap& gap : gaps) {
     if (*epoch <= gap.backup_epoch || *epoch >= gap.first_epoch) continue;
-    return make_error(ErrorCode::kSnapshotExpired,
-                      "epoch {} was lost in the restore of the backup of epoch {}, which lacks its "
-                      "writes; continue without this {}",
-                      *epoch, gap.backup_epoch,
-                      options.at_epoch ? "at_epoch" : "min_epoch or bookmark");
+    const std::string cause =
+        gap.backup_epoch == Epoch()
+            ? "may have been lost in a restore whose record no sequencer has kept"
+            : fmt::format(
+                  "was lost in the restore of the backup of epoch {}, which lacks its writes",
+                  gap.backup_epoch);
+    return make_error(ErrorCode::kSnapshotExpired, "epoch {} {}; continue without this {}", *epoch,
+                      cause, options.at_epoch ? "at_epoch" : "min_epoch or bookmark");
   }
   if (!options.at_epoch) return {};
   const std::string cause =

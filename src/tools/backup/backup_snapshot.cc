@@ -2,9 +2,12 @@
 
 #include "base/codec.h"
 #include "base/json_writer.h"
+#include "base/text.h"
 #include "io/thread_runtime.h"
 #include "kafka/state/source_backup.h"
+#include "model/schema_change.h"
 #include "model/schema_json.h"
+#include "rpc/metadata/query_set_keys.h"
 #include "rpc/stream_state_messages.h"
 #include "tools/json_document.h"
 
@@ -95,6 +98,13 @@ ClusterVersion fetch_cluster_version(ApiClient& client, Duration retry_duration,
 void check_cluster_is_supported(ApiClient& client, Duration retry_duration,
                                 std::optional<Epoch> known_epoch) {
   const ClusterVersion version = fetch_cluster_version(client, retry_duration, known_epoch);
+  // This release would omit whatever only a later one stores.
+  if (version > kNewestClusterVersion) {
+    throw_error(ErrorCode::kInvalidRequest,
+                "the cluster has version {}, but this command knows only versions up to {}; use "
+                "the command of the cluster's release",
+                version, kNewestClusterVersion);
+  }
   if (version >= kThirdClusterVersion) return;
   throw_error(ErrorCode::kInvalidRequest,
               "this command needs cluster version {}, but the cluster has version {}; upgrade all "
@@ -121,6 +131,37 @@ BackupManifest fetch_closed_snapshot(ApiClient& client, Duration retry_duration,
     client.select_next_url();
     get_thread_runtime().sleep_for(kRetryDelay);
   }
+}
+
+std::optional<std::string> find_snapshot_change(const BackupManifest& saved,
+                                                const BackupManifest& current) {
+  std::map<std::string_view, std::uint64_t> saved_positions;
+  for (const BackupStream& stream : saved.streams) saved_positions[stream.stream] = stream.position;
+  for (const auto& [stream, position, state] : current.streams) {
+    if (position == saved_positions[stream]) continue;
+    return fmt::format("its stream {} has since advanced from position {} to {}",
+                       quote_text(stream), saved_positions[stream], position);
+  }
+  const Schema saved_schema = get_or_throw(parse_schema_json(saved.schema_json));
+  const Schema schema = get_or_throw(parse_schema_json(current.schema_json));
+  if (schema != saved_schema &&
+      (schema.destructive_change_count != saved_schema.destructive_change_count ||
+       !change_schema(saved_schema,
+                      get_or_throw(parse_schema_json(format_declared_schema_json(schema)))))) {
+    return "its schema has since had a change other than an addition";
+  }
+  for (const SavedSource& source : saved.sources) {
+    if (std::ranges::count(current.sources, source.name, &SavedSource::name) == 0)
+      return fmt::format("its source {} has since been deleted", quote_text(source.name));
+  }
+  std::map<std::string_view, std::optional<std::string_view>> metadata;
+  for (const auto& [key, value] : current.extension.source_metadata) metadata[key] = value;
+  for (const auto& [key, value] : saved.extension.source_metadata) {
+    if (!key.starts_with(kQuerySetPrefix) || metadata[key] == value) continue;
+    return fmt::format("its query set {} has since been changed or deleted",
+                       quote_text(key.substr(kQuerySetPrefix.size())));
+  }
+  return std::nullopt;
 }
 
 BackupLease::BackupLease(const ClientOptions& options, Epoch epoch,

@@ -22,6 +22,10 @@ void check_cluster_is_supported(ApiClient& client, Duration retry_duration,
 // streams, and no files. Fails during a restore.
 BackupManifest fetch_closed_snapshot(ApiClient& client, Duration retry_duration,
                                      bool includes_sources);
+// Describes a change by which the snapshot `current` no longer has the graph, schema, sources and
+// query sets of the backup `saved`. Added definitions and a resumed source are no such change.
+std::optional<std::string> find_snapshot_change(const BackupManifest& saved,
+                                                const BackupManifest& current);
 
 // Keeps `epoch` and all later epochs readable for as long as it exists. A gateway does not confirm
 // that a renewal has reached the replicas, so each URL gets them, from a thread of its own.

@@ -2,7 +2,6 @@
 
 #include <xxhash.h>
 
-#include <map>
 #include <span>
 
 #include "base/codec.h"
@@ -21,8 +20,6 @@
 namespace epochgraph {
 namespace {
 
-// Leaves room for the old cluster's later epochs if this machine's clock contradicts the backup.
-constexpr std::uint64_t kMinEpochJump = std::uint64_t{1} << 40;
 // Exceeds the epochs of 0.2.0, which added kMinEpochJump at each restore, for 16 generations.
 constexpr std::uint64_t kClockEpochOffset = 16 * kMinEpochJump;
 // The leader raises the cluster version within this time of the last node's upgrade.
@@ -67,7 +64,7 @@ class Restore {
     const RestoreStatus status = fetch_restore_status(client_, retry_duration_);
     check_cluster_version(status.epoch);
     const bool is_resumed = has_own_record(status);
-    if (is_resumed && status.is_complete) check_positions_are_unchanged();
+    if (is_resumed && status.is_complete) check_contents_are_unchanged();
     if (options_.shard.index > 0) return run_other_shard();
     if (is_resumed) {
       get_thread_runtime().print_diagnostic(status.is_complete
@@ -185,19 +182,15 @@ class Restore {
     post_command("positions", command);
   }
 
-  // A repeated restore succeeds only while the cluster still has exactly the backup's graph.
-  void check_positions_are_unchanged() {
-    std::map<std::string_view, std::uint64_t> saved_positions;
-    for (const BackupStream& saved : manifest_.streams)
-      saved_positions[saved.stream] = saved.position;
-    const BackupManifest snapshot = fetch_closed_snapshot(client_, retry_duration_, false);
-    for (const BackupStream& current : snapshot.streams) {
-      if (current.position == saved_positions[current.stream]) continue;
-      throw_error(ErrorCode::kInvalidRequest,
-                  "the cluster is not empty: this backup was already restored into it, and its "
-                  "stream {} has since advanced from position {} to {}; restore into a new one",
-                  quote_text(current.stream), saved_positions[current.stream], current.position);
-    }
+  // A repeated restore succeeds only while the cluster still has all of the backup.
+  void check_contents_are_unchanged() {
+    const std::optional<std::string> change =
+        find_snapshot_change(manifest_, fetch_closed_snapshot(client_, retry_duration_, true));
+    if (!change) return;
+    throw_error(ErrorCode::kInvalidRequest,
+                "the cluster is not empty: this backup was already restored into it, and {}; "
+                "restore into a new one",
+                *change);
   }
 
   // Without hidden and dropped definitions.

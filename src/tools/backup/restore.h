@@ -10,6 +10,10 @@
 
 namespace epochgraph {
 
+// Leaves room for the old cluster's later epochs if this machine's clock contradicts the backup.
+// Only a restore makes a cluster reach this epoch.
+inline constexpr std::uint64_t kMinEpochJump = std::uint64_t{1} << 40;
+
 struct RestoreOptions {
   ClientOptions client;
   std::string directory;

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "rpc/metadata/restore_record.h"
+
 namespace epochgraph {
 
 void LoggedPositions::add_cluster_version(Epoch epoch, ClusterVersion version) {
@@ -23,6 +25,7 @@ void LoggedPositions::add_epoch(Epoch previous_epoch, Epoch epoch,
   };
   for (std::size_t index = 0; index < slice->last_events.size(); ++index) {
     const auto& [stream, seq, hash] = slice->last_events[index];
+    if (!is_restore_stream(stream)) first_event_epoch_ = std::min(first_event_epoch_, epoch);
     store_newest(
         positions_, stream,
         Position{epoch, seq, hash, slice->version >= 2 ? slice->sums[index] : std::nullopt});

@@ -28,7 +28,7 @@ class LoggedPositions {
 
   // The sequencers' state is of `state_epoch`, and the graph of `graph_epoch`.
   LoggedPositions(Epoch state_epoch, Epoch graph_epoch)
-      : state_epoch_(state_epoch), graph_epoch_(graph_epoch) {}
+      : state_epoch_(state_epoch), graph_epoch_(graph_epoch), first_event_epoch_(graph_epoch) {}
 
   // The arguments of these two may come in any order, and repeatedly.
   void add_cluster_version(Epoch epoch, ClusterVersion version);
@@ -38,6 +38,8 @@ class LoggedPositions {
   // Both have the last changes after the state's epoch.
   const std::map<std::string, Position>& get_positions() const { return positions_; }
   const std::map<std::string, MetadataValue>& get_metadata() const { return metadata_; }
+  // The first known epoch with a producer's event, or else the graph's. No restore follows it.
+  Epoch get_first_event_epoch() const { return first_event_epoch_; }
 
   // Returns nullopt if the WALs have every change since the state, which proves all positions.
   // Otherwise returns the streams that cannot have advanced after their last known change.
@@ -48,6 +50,7 @@ class LoggedPositions {
 
   const Epoch state_epoch_;
   const Epoch graph_epoch_;
+  Epoch first_event_epoch_;
   // From these on, the slices name the streams with sequence numbers, and all streams.
   Epoch first_version_3_epoch_ = kNoEpoch;
   Epoch first_version_4_epoch_ = kNoEpoch;

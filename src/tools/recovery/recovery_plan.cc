@@ -5,7 +5,7 @@
 #include <filesystem>
 #include <limits>
 
-#include "rpc/metadata/restore_record.h"
+#include "tools/backup/restore.h"
 #include "tools/recovery/stored_log.h"
 
 namespace epochgraph {
@@ -38,6 +38,7 @@ RecoveryPlan::RecoveryPlan(const std::vector<StoppedNode>& nodes) {
   select_sequencer_state(nodes);
   read_logged_positions();
   check_restore_is_complete();
+  find_old_disks();
 
   for (PartitionId partition; partition.value < partitions_.last_epochs.size(); ++partition) {
     const Epoch last_epoch = partitions_.last_epochs[partition.value];
@@ -207,6 +208,60 @@ void RecoveryPlan::check_restore_is_complete() {
         fmt::format("a restore was incomplete at epoch {}, and no WAL has its completion",
                     logged.begin()->second.epoch));
   }
+}
+
+// An epoch closes only after a majority of each changed partition's replicas has synced it. If a
+// majority ends before it, at least one of these disks is old, and may have lost later epochs too.
+void RecoveryPlan::find_old_disks() {
+  const Catalog& catalog = get_catalog();
+  std::vector<Epoch> closed_changes(catalog.get_partition_count());
+  for (const StorageNode& node : storage_nodes_) {
+    node.files.visit_records([&](const storage::LoggedEpoch& record) {
+      const Epoch epoch = record.epoch.position.epoch;
+      // Other epochs may have had other replicas.
+      if (epoch <= catalog.version || epoch > std::min(closed_epoch_, epoch_)) return;
+      const auto slice = decode_position_slice(record);
+      for (PartitionId partition; slice && partition.value < closed_changes.size(); ++partition) {
+        if (slice->is_changed(partition))
+          closed_changes[partition.value] = std::max(closed_changes[partition.value], epoch);
+      }
+    });
+  }
+  for (PartitionId partition; partition.value < closed_changes.size(); ++partition) {
+    std::map<ServerId, Epoch> last_epochs;
+    for (const StorageNode& node : storage_nodes_) {
+      const auto replica = node.files.get_replicas().find(partition);
+      if (replica == node.files.get_replicas().end() || !replica->second.has_intact_wal) continue;
+      last_epochs[node.id] = std::max(last_epochs[node.id], replica->second.last_position.epoch);
+    }
+    const std::vector<ServerId>& replicas = catalog.topology.partitions[partition.value].replicas;
+    std::vector<std::string_view> names;
+    for (const ServerId id : replicas) {
+      if (last_epochs.contains(id) && last_epochs[id] < closed_changes[partition.value])
+        names.push_back(catalog.topology.find_server(id)->name);
+    }
+    if (2 * names.size() <= replicas.size()) continue;
+    add_loss_cause(fmt::format(
+        "the replicas of partition {} on {} lack the closed epoch {}, so one of these disks is old",
+        partition, fmt::join(names, ", "), closed_changes[partition.value]));
+  }
+}
+
+std::vector<EpochGap> RecoveryPlan::list_epoch_gaps() const {
+  if (sequencer_state_) {
+    const raft::SharedBytes* record = sequencer_state_->metadata.find_value(kRestoreRecordKey);
+    // Only a cluster without producers' streams begins, cancels or replaces a restore.
+    bool is_final = sequencer_state_->position.epoch >= epoch_;
+    sequencer_state_->streams.visit_entries([&](const std::string& name, const StreamState&) {
+      is_final |= name == kRestoreCompletionStream || !is_restore_stream(name);
+    });
+    if (is_final)
+      return record ? decode_restore_record(record->get_view()).gaps : std::vector<EpochGap>();
+  }
+  if (epoch_.value < kMinEpochJump) return {};
+  // Only the sequencers stored which earlier epochs were lost, so all count as lost.
+  const std::optional<format::StoredLoad>& load = get_catalog().load;
+  return {{Epoch(), load ? load->begin_epoch : logged_positions_->get_first_event_epoch()}};
 }
 
 // An epoch with a position slice precedes the first incomplete one only if every partition has its

@@ -9,6 +9,7 @@
 #include <string>
 #include <vector>
 
+#include "rpc/metadata/restore_record.h"
 #include "sequencer/log/replicated_state.h"
 #include "tools/recovery/known_history.h"
 #include "tools/recovery/logged_positions.h"
@@ -42,6 +43,8 @@ class RecoveryPlan {
   const HistoryChain& get_history_chain() const { return history_chain_; }
   // Each names a cause for which the graph may lack acknowledged events.
   const std::vector<std::string>& get_loss_causes() const { return loss_causes_; }
+  // Covers every epoch that restores into the cluster and its predecessors have lost.
+  std::vector<EpochGap> list_epoch_gaps() const;
 
   // At get_epoch(), or at its last epoch if that is earlier.
   std::unique_ptr<storage::Replica> load_replica(PartitionId partition);
@@ -64,6 +67,7 @@ class RecoveryPlan {
   void select_sequencer_state(const std::vector<StoppedNode>& nodes);
   void read_logged_positions();
   void check_restore_is_complete();
+  void find_old_disks();
   void add_loss_cause(std::string cause);
 
   std::deque<StorageNode> storage_nodes_;

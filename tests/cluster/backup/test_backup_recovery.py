@@ -37,6 +37,7 @@ CHECKPOINT_SETTINGS = {
     "checkpoint_min_wal_bytes": 1 << 16,
     "checkpoint_wal_percent": 1,
 }
+TRIMMING_SETTINGS = {**CHECKPOINT_SETTINGS, "wal_segment_bytes": 1 << 16}
 MARKER = "text-that-marks-an-epoch"
 
 
@@ -87,6 +88,39 @@ def stop_first_sequencer(cluster: Cluster) -> Path:
     wait_for_marker(Path(first["data_dir"], "sequencer/log"))
     cluster.signal_nodes([first["id"]], signal.SIGKILL)
     return Path(first["data_dir"])
+
+
+def trim_wal(client: Client, directory: Path, person_id: int) -> None:
+    """Writes one Person on the stream "busy" until the present segments of the WAL are deleted."""
+    segments = list(directory.glob("storage/wal/[0-9]*.wal"))
+
+    def is_wal_trimmed() -> bool:
+        client.append_events([upsert_node(("Person", person_id), name="x" * 70_000)], "busy")
+        return not any(path.exists() for path in segments)
+
+    wait_until(is_wal_trimmed, "the trimming of the WAL")
+
+
+def recover_unproven_streams(
+    start_cluster: StartCluster, tmp_path: Path, known_count: int, positions: list[str]
+) -> Client:
+    """The files have Person 1 and `known_count` noops of the stream "known", but do not prove any
+    of `positions`, which the recovery is given. Returns a client of the restored cluster."""
+    cluster = start_cluster(**SINGLE_LAYOUT, settings=TRIMMING_SETTINGS)
+    cluster.create_client().put_schema(SCHEMA)
+    cluster.create_client().append_events([NOOP] * known_count, "known")
+    # This entry records that the earlier ones are closed.
+    cluster.create_client().append_events([NOOP])
+    cluster.stop_nodes()
+    old_sequencer = shutil.copytree(list_directories(cluster, "sequencer")[0], tmp_path / "old")
+    [directory] = list_directories(cluster, "storage")
+    cluster.start_nodes()
+    for _ in range(2):
+        trim_wal(cluster.create_client(), directory, person_id=1)
+    kill_nodes(cluster)
+    flags = ["--assume-one-history", *(f"--position={position}" for position in positions)]
+    run_recovery([old_sequencer, directory], tmp_path / "backup", *flags)
+    return restore_backup(start_cluster, tmp_path / "backup")
 
 
 def test_replicas_supply_the_epochs_that_no_sequencer_has(
@@ -177,17 +211,7 @@ def test_repeated_events_are_not_applied_again(
 def test_events_below_a_given_position_are_skipped_only_after_a_comparison(
     start_cluster: StartCluster, tmp_path: Path
 ) -> None:
-    cluster = start_cluster(**SINGLE_LAYOUT)
-    client = cluster.create_client()
-    client.put_schema(SCHEMA)
-    client.append_events([NOOP] * 100, "known")
-    client.append_events(make_people([1]))
-    kill_nodes(cluster)
-    directories = list_directories(cluster, "sequencer") + list_directories(cluster, "storage")
-    flags = ["--position", "known=200", "--position", "unknown=200"]
-    run_recovery(directories, tmp_path / "backup", *flags)
-
-    client = restore_backup(start_cluster, tmp_path / "backup")
+    client = recover_unproven_streams(start_cluster, tmp_path, 100, ["known=200", "unknown=200"])
     people = make_people(range(10, 20))
     for stream in ("known", "unknown"):
         # The last request also has new events, so a client must not pass over it.
@@ -564,15 +588,8 @@ def test_older_checkpoint_breaks_the_tie_between_replicas(
 def test_clients_do_not_pass_over_a_given_position_without_a_comparison(
     start_cluster: StartCluster, tmp_path: Path
 ) -> None:
-    cluster = start_cluster(**SINGLE_LAYOUT)
-    cluster.create_client().put_schema(SCHEMA)
-    cluster.create_client().append_events([NOOP], "known")
-    cluster.create_client().append_events(make_people([-1]))
-    kill_nodes(cluster)
-    directories = list_directories(cluster, "sequencer") + list_directories(cluster, "storage")
-    flags = ["--position", "known=8", "--position", "unknown=4", "--position", "example=100"]
-    run_recovery(directories, tmp_path / "backup", *flags)
-    client = restore_backup(start_cluster, tmp_path / "backup")
+    positions = ["known=8", "unknown=4", "example=100"]
+    client = recover_unproven_streams(start_cluster, tmp_path, 1, positions)
     url, path = f"http://{client.address}", tmp_path / "events.jsonl"
 
     # `ingest` reads 4 MiB at a time, so each request has four of these lines.
