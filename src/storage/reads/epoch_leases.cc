@@ -5,27 +5,32 @@
 namespace epochgraph::storage {
 namespace {
 
-constexpr std::size_t kMaxLeaseCount = 64;
+// One backup has up to 1,024 shards, with a lease each.
+constexpr std::size_t kMaxLeaseCount = 1024;
 
 }  // namespace
 
 void EpochLeases::handle_lease(const EpochLease& lease) {
-  std::vector<EpochPin> pins;
+  leases_.erase(lease.lease_id);
+  const MonotonicTime expiry_time = loop_.get_time() + kEpochLeaseDuration;
   for (const auto& [partition, replica] : replica_set_.get_replicas()) {
     if (replica->get_oldest_epoch() <= lease.epoch &&
         std::ranges::find(lease.partitions, partition) != lease.partitions.end()) {
-      pins.emplace_back(replica, lease.epoch);
+      const bool is_shared = leases_.size() >= kMaxLeaseCount && !leases_.contains(lease.lease_id);
+      HeldLease& held =
+          is_shared ? shared_leases_[{lease.epoch, partition}] : leases_[lease.lease_id];
+      if (is_shared) held.pins.clear();
+      held.expiry_time = expiry_time;
+      held.pins.emplace_back(replica, lease.epoch);
     }
   }
-  leases_.erase(lease.lease_id);
-  if (pins.empty() || leases_.size() >= kMaxLeaseCount) return;
-  leases_.emplace(lease.lease_id,
-                  HeldLease{loop_.get_time() + kEpochLeaseDuration, std::move(pins)});
 }
 
 void EpochLeases::expire_leases() {
   const MonotonicTime now = loop_.get_time();
-  std::erase_if(leases_, [&](const auto& entry) { return entry.second.expiry_time <= now; });
+  const auto is_expired = [&](const auto& entry) { return entry.second.expiry_time <= now; };
+  std::erase_if(leases_, is_expired);
+  std::erase_if(shared_leases_, is_expired);
 }
 
 }  // namespace epochgraph::storage

@@ -18,7 +18,7 @@ class EpochLeases {
   void handle_lease(const EpochLease& lease);
   // Called periodically.
   void expire_leases();
-  std::size_t get_lease_count() const { return leases_.size(); }
+  std::size_t get_lease_count() const { return leases_.size() + shared_leases_.size(); }
 
  private:
   struct HeldLease {
@@ -28,7 +28,10 @@ class EpochLeases {
 
   EventLoop& loop_;
   const ReplicaSet& replica_set_;
-  std::map<std::uint64_t, HeldLease> leases_;
+  std::map<std::uint64_t, HeldLease> leases_;  // By lease id.
+  // While leases_ is full, further leases share these pins, which end only by expiry. So the number
+  // of pins does not grow with that of the lease ids, and no lease is dropped.
+  std::map<std::pair<Epoch, PartitionId>, HeldLease> shared_leases_;
 };
 
 }  // namespace epochgraph::storage

@@ -5,7 +5,7 @@ import resource
 import signal
 import subprocess
 import time
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from pathlib import Path
 
 import pytest
@@ -110,6 +110,24 @@ def test_lease_keeps_the_first_epoch(start_cluster, tmp_path, fault):
             wait_for_retention_period(client)
             proxy.drop_held_replies()
             assert not finish_backup(backup, tmp_path / "backup")
+
+
+def test_no_lease_is_dropped(start_cluster: Callable[..., Cluster]) -> None:
+    def send_lease(lease_id: int, partition: int) -> None:
+        lease = {"lease_id": lease_id, "epoch": epoch, "partitions": [partition]}
+        client.send_request("POST", "/v1/backup/lease", lease).get_success_body()
+
+    cluster = start_cluster(partitions=2, replicas=1, storage_nodes=1, settings=SHORT_RETENTION)
+    client = load_nodes(cluster)
+    # A storage node holds 1,024 leases by their id. Each has the newest epoch, which is retained.
+    for lease_id in range(1025):
+        epoch = client.post_query("RETURN 1").get_success_body()["epoch"]
+        send_lease(lease_id, partition=0)
+    send_lease(1025, partition=1)
+    wait_for_retention_period(client)
+    # The body requests the first page of nodes.
+    reply = client.send_request("POST", f"/v1/backup/export?epoch={epoch}&partition=1", bytes(2))
+    assert reply.status == 200, reply.body
 
 
 @pytest.mark.parametrize("restart_count", [2, 3])
