@@ -174,13 +174,45 @@ void export_partitions(ExportState& state, const std::vector<PartitionId>& parti
   }
 }
 
+std::string get_manifest_path(const ExportState& state) {
+  return fmt::format("{}/{}", state.options.directory, kExportManifestName);
+}
+
+ExportManifest write_manifest(const ExportState& state, const BackupManifest& snapshot) {
+  ExportManifest manifest{state.options.format,
+                          snapshot.epoch.value,
+                          snapshot.epoch_time,
+                          format_declared_schema_json(state.schema),
+                          {},
+                          state.files};
+  if (state.unconfirmed_time) manifest.unconfirmed_time = format_timestamp(*state.unconfirmed_time);
+  for (const BackupStream& stream : snapshot.streams)
+    manifest.positions.emplace_back(stream.stream, stream.position);
+  std::ranges::sort(manifest.files, {}, [](const ExportedFile& file) {
+    return std::pair(file.source.is_edge_file(), file.source.path);
+  });
+  const std::string path = get_manifest_path(state);
+  const std::unique_ptr<File> file = get_or_throw(
+      get_file_system(path).open_file(path + std::string(kTemporaryFileSuffix), OpenMode::kCreate));
+  get_or_throw(file->write_at(0, format_export_manifest(manifest)));
+  commit_temporary_file(*file, path);
+  return manifest;
+}
+
 // The directory had nothing else when it was locked. A file that remains refuses the next export.
 void remove_files(const ExportState& state) {
   const std::string& directory = state.options.directory;
+  // A write that failed may have taken effect, and no manifest may outlast its files.
+  const std::string manifest_path = get_manifest_path(state);
   if (!is_s3_location(directory)) {
-    for (const char* name : {"/nodes", "/edges"}) std::filesystem::remove_all(directory + name);
+    for (const std::string& path :
+         {manifest_path, manifest_path + std::string(kTemporaryFileSuffix), directory + "/nodes",
+          directory + "/edges"}) {
+      std::filesystem::remove_all(path);
+    }
     return;
   }
+  get_or_throw(get_file_system(directory).remove_file(manifest_path));
   for (const ExportedFile& file : state.files) {
     get_or_throw(
         get_file_system(directory).remove_file(fmt::format("{}/{}", directory, file.source.path)));
@@ -195,26 +227,16 @@ ExportManifest export_newest_epoch(const GraphExportOptions& options, ApiClient&
       fetch_closed_snapshot(client, retry_duration, /*includes_sources=*/false);
   ExportState state{options, snapshot.epoch, get_or_throw(parse_schema_json(snapshot.schema_json)),
                     fetch_unconfirmed_time(client, snapshot.epoch, retry_duration)};
-  if (const Status status = catch_error([&] { export_partitions(state, partitions, lease); });
-      !status) {
+  const Result<ExportManifest> manifest = catch_error([&] {
+    export_partitions(state, partitions, lease);
+    return write_manifest(state, snapshot);
+  });
+  if (!manifest) {
     const Status removal = catch_error([&] { remove_files(state); });
     // No later attempt may leave its files beside those of another epoch.
-    const bool is_repeated = status.get_error().code == ErrorCode::kSnapshotExpired;
-    get_or_throw(is_repeated && !removal ? removal : status);
+    if (manifest.get_error().code == ErrorCode::kSnapshotExpired) get_or_throw(removal);
   }
-  ExportManifest manifest{options.format,
-                          snapshot.epoch.value,
-                          snapshot.epoch_time,
-                          format_declared_schema_json(state.schema),
-                          {},
-                          std::move(state.files)};
-  if (state.unconfirmed_time) manifest.unconfirmed_time = format_timestamp(*state.unconfirmed_time);
-  for (const BackupStream& stream : snapshot.streams)
-    manifest.positions.emplace_back(stream.stream, stream.position);
-  std::ranges::sort(manifest.files, {}, [](const ExportedFile& file) {
-    return std::pair(file.source.is_edge_file(), file.source.path);
-  });
-  return manifest;
+  return get_or_throw(manifest);
 }
 
 bool has_files(const std::string& directory) {
@@ -245,8 +267,7 @@ ExportManifest export_graph(const GraphExportOptions& options) {
   check_cluster_is_supported(client, options.retry_seconds * 1s);
   const std::vector<PartitionId> partitions =
       fetch_partitions(client, {}, options.retry_seconds * 1s);
-  FileSystem& file_system = get_file_system(options.directory);
-  get_or_throw(file_system.create_directories(options.directory));
+  get_or_throw(get_file_system(options.directory).create_directories(options.directory));
   // A directory that is refused gets no lock file.
   check_directory_is_empty(options.directory);
   const DirectoryLock lock(options.directory);
@@ -256,11 +277,6 @@ ExportManifest export_graph(const GraphExportOptions& options) {
 
   ExportManifest manifest;
   repeat_after_expiry([&] { manifest = export_newest_epoch(options, client, partitions); });
-  const std::string path = fmt::format("{}/{}", options.directory, kExportManifestName);
-  const std::unique_ptr<File> file = get_or_throw(
-      file_system.open_file(path + std::string(kTemporaryFileSuffix), OpenMode::kCreate));
-  get_or_throw(file->write_at(0, format_export_manifest(manifest)));
-  commit_temporary_file(*file, path);
   lock.remove_lock_file();
   return manifest;
 }

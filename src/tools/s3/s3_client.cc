@@ -219,7 +219,7 @@ std::string S3Client::upload_part(const S3Location& object, const std::string& u
 }
 
 void S3Client::complete_upload(const S3Location& object, const std::string& upload_id,
-                               std::span<const std::string> entity_tags) {
+                               std::span<const std::string> entity_tags, std::uint64_t size) {
   XmlTree document;
   for (std::size_t index = 0; index < entity_tags.size(); ++index) {
     XmlTree& part = document.add_child("CompleteMultipartUpload.Part", {});
@@ -229,7 +229,13 @@ void S3Client::complete_upload(const S3Location& object, const std::string& uplo
   std::ostringstream body;
   boost::property_tree::write_xml(body, document);
   const Response response =
-      send_request(object, {"POST", {{"uploadId", upload_id}}, {}, body.view()});
+      send_request(object, {"POST", {{"uploadId", upload_id}}, {}, body.view()}, {404});
+  if (response.status == 404) {
+    // An attempt whose response was lost may have completed the upload.
+    const auto range = catch_error([&] { return read_range(object, 0, 1); });
+    if (response.error_code == "NoSuchUpload" && range && range->version.size == size) return;
+    throw ErrorException(response.make_failure(object, "POST"));
+  }
   parse_result(object, response.body, "CompleteMultipartUploadResult");
 }
 

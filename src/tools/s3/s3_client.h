@@ -48,8 +48,9 @@ class S3Client {
   // Parts are numbered from 1. Returns the part's entity tag.
   std::string upload_part(const S3Location& object, const std::string& upload_id,
                           std::size_t part_number, std::string_view bytes);
+  // `size` is the total of the parts. No object may have this key before the upload.
   void complete_upload(const S3Location& object, const std::string& upload_id,
-                       std::span<const std::string> entity_tags);
+                       std::span<const std::string> entity_tags, std::uint64_t size);
   void abort_upload(const S3Location& object, const std::string& upload_id);
 
  private:

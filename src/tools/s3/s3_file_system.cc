@@ -110,8 +110,9 @@ class S3FileSystem::Upload final : public ObjectFile {
 
   void commit_object() {
     if (!upload_id_) return get_s3_client().put_object(object_, part_);
+    const std::uint64_t size = entity_tags_.size() * kPartBytes + part_.size();
     upload_part();
-    get_s3_client().complete_upload(object_, *upload_id_, entity_tags_);
+    get_s3_client().complete_upload(object_, *upload_id_, entity_tags_, size);
     upload_id_.reset();
   }
 

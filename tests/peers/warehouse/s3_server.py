@@ -122,7 +122,8 @@ class S3Server:
 
 class FaultProxy(ThreadingHTTPServer):
     """Calls `select_fault(method, target)` for each request, which may block. Its result is None,
-    an HTTP status to answer with, or "drop" to forward the request and lose the response."""
+    an HTTP status to answer with, "NoSuchUpload" to answer with that error, or "drop" to forward
+    the request and lose the response."""
 
     def __init__(self, server: S3Server, select_fault: Callable[[str, str], Optional[int | str]]):
         super().__init__(("127.0.0.1", 0), FaultHandler)
@@ -155,6 +156,8 @@ class FaultHandler(BaseHTTPRequestHandler):
                 # AWS also quotes the request in some errors.
                 message = f"<Error><Code>Injected</Code><Message>{self.headers}</Message></Error>"
                 return self.send_reply(fault, [], message.encode())
+            if fault == "NoSuchUpload":
+                return self.send_reply(404, [], f"<Error><Code>{fault}</Code></Error>".encode())
             connection.request(self.command, self.path, body, dict(self.headers))
             response = connection.getresponse()
             reply_body = response.read()

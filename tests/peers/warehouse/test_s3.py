@@ -21,7 +21,7 @@ from harness.cluster import BINARY, Cluster, run_command
 from harness.commands import add_shard_options, run_commands
 from harness.events import upsert_node
 from harness.warehouse_graph import SCHEMA, create_graph, fetch_graph
-from peers.warehouse.s3_server import ACCESS_KEY_ID, SECRET_ACCESS_KEY, FaultProxy
+from peers.warehouse.s3_server import ACCESS_KEY_ID, SECRET_ACCESS_KEY, Bucket, FaultProxy, S3Server
 
 SMALL_LAYOUT = {"replicas": 1, "sequencers": 1, "gateways": 1, "storage_nodes": 1}
 # The commands that write, verify and load a location.
@@ -164,6 +164,43 @@ def test_round_trip_through_errors_and_lost_responses(
             assert "intact" in run_command("backup", "verify", location).stdout
         bucket.put_object("out/partition-00000.edges", bucket.get_object("out/manifest"))
         assert run_command("backup", "verify", f"{bucket.url}/out", check=False).returncode == 1
+
+
+@pytest.mark.parametrize("is_completed", [True, False])
+def test_unknown_upload_succeeds_only_if_its_object_is_complete(
+    s3_server: S3Server, bucket: Bucket, target: Cluster, is_completed: bool
+) -> None:
+    client = target.create_client()
+    client.put_schema(SCHEMA)
+    generator = random.Random(1)
+    for index in range(16):
+        note = generator.randbytes(2_000_000).hex()
+        client.append_events([upsert_node(("Account", index), note=note)])
+    attempt_counts = collections.Counter()
+
+    def select_fault(method: str, path: str) -> str | None:
+        if method != "POST" or "uploadId" not in path:
+            return None
+        attempt_counts[path] += 1
+        return "drop" if is_completed and attempt_counts[path] == 1 else "NoSuchUpload"
+
+    with FaultProxy(s3_server, select_fault) as proxy:
+        command = ["backup", "--to", f"{bucket.url}/out"]
+        result = run_client(target, *command, check=False, env=proxy.environment)
+    assert attempt_counts and (result.returncode == 0) == is_completed, result.stderr
+    verification = run_command("backup", "verify", f"{bucket.url}/out", check=False)
+    assert (verification.returncode == 0) == is_completed
+
+
+def test_export_whose_manifest_fails_removes_its_files(
+    s3_server: S3Server, bucket: Bucket, origin: Cluster
+) -> None:
+    def refuse_manifest(method: str, path: str) -> int | None:
+        return 403 if method == "PUT" and "manifest" in path else None
+
+    with FaultProxy(s3_server, refuse_manifest) as proxy:
+        get_failure(origin, "export", "--to", f"{bucket.url}/out", env=proxy.environment)
+    assert bucket.list_keys() == []
 
 
 def test_shards_share_a_prefix(bucket, origin, target):
