@@ -2,6 +2,7 @@
 #include "format/convert_fields.h"
 #include "format/stored_catalog.h"
 #include "model/schema_change.h"
+#include "model/schema_encoding.h"
 
 namespace epochgraph {
 namespace {
@@ -80,13 +81,15 @@ void check_property_count(const std::vector<PropertyDefinition>& properties,
               owner, properties.size(), kMaxPropertyCount);
 }
 
-void Schema::encode(ByteWriter& writer) const {
-  const auto stored = format::convert_fields<format::StoredSchema>(*this);
-  const format::FormatVersion version = has_rules_or_drops(*this) ? 4 : 1;
+void encode_schema(ByteWriter& writer, const Schema& schema, format::FormatVersion min_version) {
+  const auto stored = format::convert_fields<format::StoredSchema>(schema);
+  const format::FormatVersion version = has_rules_or_drops(schema) ? 4 : min_version;
   format::write_format_version(writer, version);
   stored.encode(writer);
   if (version >= 4) stored.encode_version4_fields(writer);
 }
+
+void Schema::encode(ByteWriter& writer) const { encode_schema(writer, *this, 1); }
 
 void Schema::decode(ByteReader& reader) {
   const format::FormatVersion version = format::read_format_version(reader, 4);

@@ -6,6 +6,7 @@
 #include "api/http/routes/routes.h"
 #include "kafka/state/source_backup.h"
 #include "model/json_fields.h"
+#include "model/schema_encoding.h"
 #include "rpc/gateway_messages.h"
 #include "rpc/read_messages.h"
 
@@ -76,6 +77,25 @@ void handle_export(Gateway& gateway, RouteCall& call, HttpResponder responder) {
                            });
 }
 
+// The `backup` of 0.2.1 sends the same request as later ones, and silently discards all metadata
+// but the sources'. So a page with other metadata has its schema in format 4, which that release
+// refuses.
+std::string encode_stream_page(const StreamStatePage& page) {
+  const auto is_source_entry = [](const MetadataUpdate& entry) {
+    return entry.key.starts_with(kSourceMetadataPrefix);
+  };
+  if (!page.source_metadata.value ||
+      std::ranges::all_of(*page.source_metadata.value, is_source_entry)) {
+    return encode_to_string(page);
+  }
+  std::string bytes;
+  ByteWriter writer(bytes);
+  encode_values(writer, page.epoch, page.timestamp);
+  encode_schema(writer, page.schema, /*min_version=*/4);
+  encode_values(writer, page.streams, page.is_last, page.source_metadata);
+  return bytes;
+}
+
 void handle_streams(Gateway& gateway, RouteCall& call, HttpResponder responder) {
   const Result<Duration> timeout = parse_timeout_parameter(call.request, kDefaultLookupTimeout);
   if (!timeout) return responder.send_error(timeout.get_error());
@@ -91,7 +111,7 @@ void handle_streams(Gateway& gateway, RouteCall& call, HttpResponder responder) 
                              if (const Status status = redact_source_metadata(*metadata); !status)
                                return responder.send_error(status.get_error());
                            }
-                           responder.send_response(make_binary_response(encode_to_string(*page)));
+                           responder.send_response(make_binary_response(encode_stream_page(*page)));
                          });
 }
 
