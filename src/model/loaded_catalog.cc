@@ -5,7 +5,10 @@
 namespace epochgraph {
 
 Status set_replacement_schema(const std::string& schema_json, Catalog& catalog) {
-  const Result<Schema> schema = parse_schema_json(schema_json);
+  // Every node parses it at the commit, and those of 0.3.0 have the lower limit.
+  const Result<Schema> schema = parse_schema_json(
+      schema_json,
+      catalog.cluster_version < kFifthClusterVersion ? kMaxSchemaBytes : kMaxStoredSchemaBytes);
   RETURN_IF_ERROR(schema);
   if (*schema == catalog.schema) return {};
   Result<Catalog> first_catalog = apply_schema(Catalog(), *schema);

@@ -6,7 +6,6 @@
 
 #include "base/text.h"
 #include "model/property_merger.h"
-#include "model/schema_json.h"
 
 namespace epochgraph {
 namespace {
@@ -65,12 +64,6 @@ class SchemaEditor {
     if (consent < SchemaConsent::kDataLoss) refuse_changes("allow_data_loss", "delete", losses_);
     if (consent < SchemaConsent::kRemoval) refuse_changes("allow_removal", "remove", removals_);
     if (!losses_.empty() || has_ttl_change_) ++schema_.destructive_change_count;
-    // A backup stores this form, and a restore must be able to parse it.
-    if (has_rules_or_drops(schema_) && format_schema_json(schema_).size() > kMaxSchemaBytes) {
-      throw_error(kInvalid,
-                  "with its dropped and hidden definitions, the schema would exceed {} bytes",
-                  kMaxSchemaBytes);
-    }
     return std::move(schema_);
   }
 

@@ -182,11 +182,11 @@ std::string format_schema(const Schema& schema, bool includes_layout) {
 
 }  // namespace
 
-Result<Schema> parse_schema_json(std::string_view json) {
+Result<Schema> parse_schema_json(std::string_view json, std::size_t max_bytes) {
   return catch_error([&] {
-    if (json.size() > kMaxSchemaBytes) {
+    if (json.size() > max_bytes) {
       throw_error(ErrorCode::kRequestTooLarge, "the schema has {} bytes; the limit is {}",
-                  json.size(), kMaxSchemaBytes);
+                  json.size(), max_bytes);
     }
     simdjson::dom::parser parser;
     const element document = parse_json(parser, json, kInvalid);
@@ -224,6 +224,15 @@ std::string format_schema_json(const Schema& schema) { return format_schema(sche
 
 std::string format_declared_schema_json(const Schema& schema) {
   return format_schema(schema, false);
+}
+
+Status check_schema_size(const Schema& current, const Schema& changed) {
+  const std::size_t byte_count = format_schema_json(changed).size();
+  if (byte_count <= kMaxSchemaBytes || byte_count <= format_schema_json(current).size()) return {};
+  return make_error(kInvalid,
+                    "with its default fields and its dropped and hidden definitions, the schema "
+                    "would exceed {} bytes",
+                    kMaxSchemaBytes);
 }
 
 }  // namespace epochgraph

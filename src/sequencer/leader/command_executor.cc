@@ -7,6 +7,7 @@
 
 #include "base/text.h"
 #include "model/loaded_catalog.h"
+#include "model/schema_json.h"
 #include "rpc/metadata/command_history.h"
 #include "sequencer/admission/batch_checks.h"
 #include "sequencer/admission/write_preconditions.h"
@@ -94,6 +95,7 @@ Status CommandExecutor::execute_command(const ExtendSchema& command) {
   RETURN_IF_ERROR(WritePreconditions(batches_, tail_.metadata)
                       .check_schema_change(tail_.get_open_catalog().schema, catalog->schema));
   RETURN_IF_ERROR(tail_.check_ttl_changes(catalog->schema));
+  RETURN_IF_ERROR(check_schema_size(tail_.get_open_catalog().schema, catalog->schema));
   if (count_indexes(catalog->schema) > count_indexes(tail_.get_open_catalog().schema)) {
     if (const Status growth = check_growth_(); !growth)
       return make_error(ErrorCode::kThrottled, "cannot add an index: {}",

@@ -32,7 +32,7 @@ void handle_put_schema(Gateway& gateway, RouteCall& call, HttpResponder responde
   if (!client) return responder.send_error(client.get_error());
   const Result<SchemaConsent> consent = parse_consent(*parameters);
   if (!consent) return responder.send_error(consent.get_error());
-  Result<Schema> schema = parse_schema_json(call.request.body);
+  Result<Schema> schema = parse_schema_json(call.request.body, kMaxSchemaBytes);
   if (!schema) return responder.send_error(schema.get_error());
   put_schema(gateway, {*std::move(schema), *consent}, *client,
              make_epoch_callback(std::move(responder)));
