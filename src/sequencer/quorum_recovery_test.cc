@@ -71,11 +71,14 @@ void commit_separately(TestCluster& cluster, std::int64_t first_seq, std::int64_
     ASSERT_TRUE(cluster.wait_for_close(cluster.submit_events(seq, seq).epoch));
 }
 
-// Stops member 3, and leaves member 2 stopped with the override on `old_image`.
+// Member 1 is down. Stops the others, and starts 1 and 2 with the override, 2 on `old_image`.
 void trust_old_image(TestCluster& cluster, const SimulatedDisk::Image& old_image) {
   for (const ServerId id : {ServerId(2), ServerId(3)}) cluster.cut_power(id);
   get_disk(cluster, ServerId(2)).restore_image(old_image);
-  ASSERT_TRUE(trust_sequencer_directory(get_disk(cluster, ServerId(2)), kDirectory));
+  for (const ServerId id : {ServerId(1), ServerId(2)}) {
+    ASSERT_TRUE(trust_sequencer_directory(get_disk(cluster, id), kDirectory));
+    ASSERT_TRUE(cluster.start_sequencer(id));
+  }
 }
 
 TEST(CampaignGuardTest, CloseRecordsOfAnOldDiskDoNotCountAsEpochs) {
@@ -92,11 +95,10 @@ TEST(CampaignGuardTest, CloseRecordsOfAnOldDiskDoNotCountAsEpochs) {
   const SimulatedDisk::Image old_image = get_disk(cluster, ServerId(2)).take_image();
   commit_separately(cluster, 9, 10);
   trust_old_image(cluster, old_image);
-  for (const ServerId id : {ServerId(1), ServerId(2)}) ASSERT_TRUE(cluster.start_sequencer(id));
   expect_wait_for(cluster, ServerId(3));
 }
 
-// A candidate has heard no storage server lately if its process has just started or resumed.
+// Like a process that has just started, a candidate that was cut off has heard no storage server.
 TEST(CampaignGuardTest, TrustedVoteWaitsUntilTheCandidateHasHeardTheStorageServers) {
   for (std::uint64_t seed = 1; seed <= 20; ++seed) {
     SCOPED_TRACE(seed);
@@ -105,21 +107,17 @@ TEST(CampaignGuardTest, TrustedVoteWaitsUntilTheCandidateHasHeardTheStorageServe
     const SimulatedDisk::Image old_image = get_disk(cluster, ServerId(2)).take_image();
     commit_separately(cluster, 1, 5);
     cluster.run_for(500ms);
-    cluster.sequencers.erase(ServerId(1));
-    cluster.simulator.get_server(ServerId(1)).kill_process();
+    cluster.cut_power(ServerId(1));
     cluster.wait_for_leader();
     commit_separately(cluster, 6, 10);
     trust_old_image(cluster, old_image);
-    ASSERT_TRUE(cluster.start_sequencer(ServerId(2)));
-    cluster.run_for(5s + seed * 60ms);
-    ASSERT_TRUE(cluster.start_sequencer(ServerId(1)));
     ASSERT_FALSE(cluster.run_until([&] { return cluster.find_leader().has_value(); }));
 
     const auto drop_messages_of_candidate = [](ServerId sender, ServerId receiver, auto, auto) {
       return sender != ServerId(1) && receiver != ServerId(1);
     };
     cluster.simulator.network.message_filter = drop_messages_of_candidate;
-    cluster.run_for(8s);
+    cluster.run_for(8s + seed * 60ms);
     cluster.simulator.network.message_filter = nullptr;
     expect_wait_for(cluster, ServerId(3));
   }

@@ -120,7 +120,13 @@ TEST_F(LeaderRelayTest, ServesInAZoneThatHasLostItsLinksToTheLeader) {
 
 TEST_F(LeaderRelayTest, NewSessionReadsWhatAnotherGatewayHasAcknowledged) {
   start_relaying();
-  for (int count = 0; count < 200; ++count, run_for(3ms)) {
+  // The relay reports a close record only with the next epoch, as if it had learnt of it late.
+  simulator.network.message_filter = [&](ServerId, ServerId receiver, MessageType type,
+                                         std::string_view payload) {
+    return receiver != gateways[0] || type != FeedUpdate::kType ||
+           !decode_from_string<FeedUpdate>(payload)->epochs.empty();
+  };
+  for (int count = 0; count < 200; ++count, run_for(count % 20 * 1ms)) {
     const auto progress = wait_for_result<Result<StreamProgress>>(
         [&](auto callback) { get_gateway(1).ingest_events(make_request(1s), callback); });
     ASSERT_TRUE(progress) << progress.get_error().message;
@@ -135,6 +141,7 @@ TEST_F(LeaderRelayTest, NewSessionReadsWhatAnotherGatewayHasAcknowledged) {
     ASSERT_GE(response->label.epoch, progress->epoch);
     ASSERT_EQ(response->results[0]->values.at(0).get_int(), last_seq);
   }
+  simulator.network.message_filter = nullptr;
   EXPECT_TRUE(get_follower().get_relay());
 }
 
