@@ -13,6 +13,8 @@ Members forward subscriptions to each other, so the candidate then knows what it
 | The trusted member withdraws once storage nodes are ahead of it | Its disk may be current and only behind. The override on two members would then elect nobody. |
 | The candidate's last epoch in `VoteRequest` | It needs a cluster version, which an old disk does not know. |
 
+**Wrong guess:** that the delay could be the member's own settling time. That is 0 on a disk from before the first entry, and the test then elected the old log in some seeds.
+
 **Test.** `CampaignGuardTest.TrustedVoteWaitsUntilTheCandidateHasHeardTheStorageServers`, with 20 seeds.
 
-**Cost.** An election that needs a trusted vote takes 0.6 s longer per voting sequencer. No message changes.
+**Cost.** An election that needs a trusted vote takes 0.6 s longer per sequencer. No message changes.

@@ -39,7 +39,11 @@ CampaignGuard::CampaignGuard(raft::Member& raft, const EpochHistory& history,
       next_verification_time_(now),
       next_log_time_(now + kSubscriptionLifetime) {
   // A candidate cannot tell that a vote is trusted, so the voter makes it wait for subscriptions.
-  raft.delay_trusted_votes(settling_end_time_ - now);
+  // An old disk may know fewer voters than the configuration.
+  const std::size_t member_count =
+      std::max(raft.get_log().get_voters().size(),
+               context.initial_catalog->topology.get_sequencers().size());
+  raft.delay_trusted_votes(kSubscriptionPeriod * static_cast<int>(member_count));
 }
 
 void CampaignGuard::record_subscription(ServerId server, EpochPosition position,
