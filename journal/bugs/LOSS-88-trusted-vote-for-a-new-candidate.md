@@ -4,7 +4,7 @@
 
 **Cause.** A member waited for the storage nodes' subscriptions only after a reboot. A restarted process campaigned within 100 ms, and the trusted member's vote counted as active.
 
-**Fix.** While the override holds, a member supports a pre-vote, its own included, only once that candidate's process has campaigned without a gap for one round of subscriptions.
+**Fix.** Until its log has reached a leader's commit index, a trusted member supports a pre-vote, its own included, only once that candidate's process has campaigned without a gap for one round of subscriptions.
 Members forward subscriptions to each other, so the candidate then knows what its voter knows. A candidate that was paused or cut off starts again.
 
 | Option | Verdict |
@@ -13,7 +13,8 @@ Members forward subscriptions to each other, so the candidate then knows what it
 | The trusted member withdraws once storage nodes are ahead of it | Its disk may be current and only behind. The override on two members would then elect nobody. |
 | The candidate's last epoch in `VoteRequest` | It needs a cluster version, which an old disk does not know. |
 
-**Wrong guess:** that the delay could be the member's own settling time. That is 0 on a disk from before the first entry, and the test then elected the old log in some seeds.
+**Wrong guesses.** That the delay could end with the override, at the first message of a leader: in some seeds that leader then failed, and the old log was elected.
+That it could be the member's own settling time, which is 0 on a disk from before the first entry.
 
 **Test.** `CampaignGuardTest.TrustedVoteWaitsUntilTheCandidateHasHeardTheStorageServers`, with 20 seeds.
 

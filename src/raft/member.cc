@@ -19,6 +19,7 @@ Member::Member(Incarnation self, StoredState stored, const Options& options, Mon
       commit_index_(log_.get_base().index),
       is_recovering_(!stored.is_trusted && !is_defect_injected(Defect::kOrdinaryVoteAfterRollback)),
       is_trusted_(stored.is_trusted),
+      is_trusted_log_unproven_(stored.is_trusted),
       written_index_(log_.get_last_index()),
       durable_index_(log_.get_last_index()) {
   members_.ignores_failure_domains = stored.is_trusted;
@@ -299,7 +300,8 @@ void Member::advance_commit_index() {
   GRAPH_CHECK(index >= commit_index_, "the commit index decreases from {} to {}", commit_index_,
               index);
   commit_index_ = index;
-  if (commit_index_ >= get_replicator().get_first_index()) is_trusted_ = false;
+  if (commit_index_ >= get_replicator().get_first_index())
+    is_trusted_ = is_trusted_log_unproven_ = false;
   check_rejoin();
 }
 

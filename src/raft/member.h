@@ -75,8 +75,9 @@ class Member {
   // Applies to this member's own pre-votes.
   void restrict_campaigns(CampaignRestriction restriction) { restriction_ = restriction; }
   void delay_campaigns(MonotonicTime end_time) { earliest_campaign_time_ = end_time; }
-  // While the operator's override holds, the member supports a pre-vote, its own too, only once
-  // that candidate has campaigned for `delay`. The candidate's driver has that long to restrict it.
+  // After a start with the operator's override, the member supports a pre-vote, its own too, only
+  // once that candidate has campaigned for `delay`. The candidate's driver has that long to
+  // restrict it.
   void delay_trusted_votes(Duration delay) { trusted_vote_delay_ = delay; }
   // If set, a pre-vote also needs an active voter in every majority. Such a voter holds each
   // committed entry, however many of the other disks are old.
@@ -241,13 +242,17 @@ class Member {
   bool is_recovering_;
   bool has_withdrawn_ = false;
   bool is_trusted_;  // Until the group has had a working leader.
+  // From a trusted start until the log has reached a working leader's commit index. A leader may
+  // fail just after its first message.
+  bool is_trusted_log_unproven_;
   Duration trusted_vote_delay_{};
   struct PreVoteSeries {
     std::uint64_t nonce = 0;
     MonotonicTime first_time;
     MonotonicTime last_time;
   };
-  std::map<ServerId, PreVoteSeries> pre_vote_series_;  // By candidate, while is_trusted_.
+  std::map<ServerId, PreVoteSeries>
+      pre_vote_series_;  // By candidate, while is_trusted_log_unproven_.
   // The members whose last vote had VoteReply::has_lost_log, and this one while it would.
   std::set<ServerId> lost_log_members_;
   bool requires_intact_logs_ = false;

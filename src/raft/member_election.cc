@@ -64,7 +64,7 @@ bool Member::has_current_nonces() const {
 }
 
 bool Member::record_pre_vote(Incarnation candidate) {
-  if (!is_trusted_) return true;
+  if (!is_trusted_log_unproven_) return true;
   const auto [entry, is_first] = pre_vote_series_.try_emplace(candidate.member);
   PreVoteSeries& series = entry->second;
   // A candidate that was paused or cut off knows as little as one that has just started.

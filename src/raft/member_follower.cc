@@ -68,6 +68,9 @@ void Member::process_message(ServerId sender, AppendRequest& request) {
     reply.hint_term = log_.get_term(std::max(reply.hint_index, base_index));
   }
   follow_commit_index(request.commit_index);
+  if (is_trusted_log_unproven_ && commit_index_ >= request.commit_index &&
+      log_.get_term(commit_index_) == hard_state_.term)
+    is_trusted_log_unproven_ = false;
 }
 
 void Member::process_message(ServerId sender, const Heartbeat& heartbeat) {
