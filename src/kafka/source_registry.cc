@@ -76,6 +76,16 @@ MetadataUpdate make_replay_barrier(const EpochTimeline& timeline, std::string_vi
   return {key, encode_source_record<std::uint64_t>(count ? *count + 1 : 1)};
 }
 
+// A repeated PUT of an earlier start does not end the halt.
+bool confirms_expired_tombstones(const EpochTimeline& timeline, const SourceState& current,
+                                 const SourceDefinition& requested) {
+  const PartitionOffsets next_offsets = compute_next_offsets(
+      current, read_positions(timeline, current.name, timeline.get_newest_epoch()));
+  return is_expired_tombstone_halt(current.lease.halt_cause) &&
+         requested.start_mode == StartMode::kOffsets &&
+         compute_lag(requested.start_offsets, next_offsets) == 0;
+}
+
 Status validate_mapping(const SourceDefinition& definition, const CatalogPtr& catalog) {
   if (definition.is_legacy &&
       (definition.key_format != MessageFormat::kUndeclared ||
@@ -236,8 +246,6 @@ Result<Updates> SourceRegistry::build_put_updates(const std::string& name,
   const bool has_started = has_positions || binding->earliest_offsets.has_value();
   bool is_binding_changed = starts_over;
   bool has_new_offsets = false;
-  const bool is_at_expired_tombstone =
-      current && is_expired_tombstone_halt(current->lease.halt_cause);
   SourceState source{
       name, std::move(definition), {context_.server_id, context_.loop.generate_random()}};
   // Other brokers may have another log, with a backlog of any age.
@@ -288,7 +296,8 @@ Result<Updates> SourceRegistry::build_put_updates(const std::string& name,
                    source.definition.start_offsets) > 0)) {
     updates.push_back(make_replay_barrier(timeline, name));
   }
-  if (has_new_offsets && (!has_positions || is_at_expired_tombstone)) {
+  if ((has_new_offsets && !has_positions) ||
+      (current && confirms_expired_tombstones(timeline, *current, source.definition))) {
     // The graph is declared to reflect the topic up to the new start.
     updates.push_back({make_caught_up_time_key(name),
                        encode_source_record(

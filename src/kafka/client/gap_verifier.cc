@@ -10,7 +10,8 @@ namespace {
 constexpr Duration kCleanupPolicyLifetime = 5s;
 constexpr Duration kPollTimeout = 100ms;
 constexpr Duration kRecordTimeout = 60s;
-// To a gap within this many offsets, reading on is faster than starting a new fetch.
+constexpr std::int64_t kPrefetchedRecordCount = 1000;
+// Up to this many offsets in all partitions together, reading on is faster than new fetches.
 constexpr std::int64_t kMaxReadAheadCount = 100'000;
 // Unless the topic is compacted, the rest of a larger aborted transaction is not fetched twice.
 constexpr std::size_t kMaxScannedBytes = std::size_t{8} << 20;
@@ -19,7 +20,7 @@ constexpr std::int64_t kDefaultTombstoneRetentionMs = 24h / 1ms;
 }  // namespace
 
 void add_record_scan_properties(ClientProperties& properties) {
-  properties["queued.min.messages"] = "1000";
+  properties["queued.min.messages"] = std::to_string(kPrefetchedRecordCount);
   properties["consume.callback.max.messages"] = "1";
 }
 
@@ -43,11 +44,31 @@ Status GapVerifier::connect_client() {
   return {};
 }
 
-Status GapVerifier::start_scans(const std::map<std::size_t, std::int64_t>& first_offsets) {
+std::int64_t GapVerifier::count_unscanned_offsets(std::size_t partition,
+                                                  std::int64_t end_offset) const {
+  const auto next_offset = next_offsets_.find(partition);
+  return next_offset == next_offsets_.end()
+             ? 0
+             : std::max<std::int64_t>(end_offset - next_offset->second, 0);
+}
+
+Status GapVerifier::prepare_scans(
+    std::size_t gap_partition, std::int64_t gap_offset,
+    absl::FunctionRef<std::map<std::size_t, std::int64_t>()> list_next_offsets) {
+  const bool is_connected = client_ && !client_->is_disconnected();
+  if (is_connected && count_unscanned_offsets(gap_partition, gap_offset) < kPrefetchedRecordCount)
+    return {};
+  std::map<std::size_t, std::int64_t> first_offsets = list_next_offsets();
+  std::int64_t unscanned_count = 0;
+  for (const auto& [partition, offset] : first_offsets)
+    unscanned_count += count_unscanned_offsets(partition, offset);
+  if (is_connected && unscanned_count <= kMaxReadAheadCount) return {};
+  // The gap gets a scan of its own, whose verdict is final.
+  first_offsets.erase(gap_partition);
   RETURN_IF_ERROR(connect_client());
   for (const auto& [partition, offset] : first_offsets)
     RETURN_IF_ERROR(client_->restart_record_scan(partition, offset));
-  next_offsets_ = first_offsets;
+  next_offsets_ = std::move(first_offsets);
   return {};
 }
 
@@ -59,13 +80,12 @@ Result<GapVerifier::GapScan> GapVerifier::restart_scan(std::int64_t first_offset
 }
 
 Status GapVerifier::verify_gap(std::int64_t first_offset, const TopicEntry& next_entry) {
-  if (!client_ || client_->is_disconnected()) RETURN_IF_ERROR(connect_client());
+  GRAPH_CHECK(client_ != nullptr, "the gap at offset {} has no prepared scans", first_offset);
   client_->poll_events();
   RETURN_IF_ERROR(update_cleanup_policy());
   const std::size_t partition = next_entry.partition;
   if (const auto next_offset = next_offsets_.find(partition);
-      next_offset != next_offsets_.end() && next_offset->second <= first_offset &&
-      first_offset - next_offset->second <= kMaxReadAheadCount) {
+      next_offset != next_offsets_.end() && next_offset->second <= first_offset) {
     // A prefetched message may be a committed one that was compacted before the session's fetch.
     const Result<GapScan> scan = scan_gap(first_offset, next_entry);
     if (scan && !scan->missing_offset && !(scan->has_messages && may_be_compacted())) return {};

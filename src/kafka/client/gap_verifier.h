@@ -5,6 +5,7 @@
 #pragma once
 
 #include <absl/functional/any_invocable.h>
+#include <absl/functional/function_ref.h>
 
 #include <map>
 
@@ -21,9 +22,11 @@ class GapVerifier {
   GapVerifier(const KafkaClientFactory& create_client, SourceDefinition definition,
               absl::AnyInvocable<bool()> is_stopped);
 
-  bool is_connected() const { return client_ != nullptr; }
-  // Starts the scans of these partitions together. Each later start waits for the running fetch.
-  Status start_scans(const std::map<std::size_t, std::int64_t>& first_offsets);
+  // Call before verify_gap, with the session's next offset of each partition that it reads. Starts
+  // the other partitions' scans together if they are not running, or are far behind. A later start
+  // would wait for the running fetch.
+  Status prepare_scans(std::size_t gap_partition, std::int64_t gap_offset,
+                       absl::FunctionRef<std::map<std::size_t, std::int64_t>()> list_next_offsets);
   // Succeeds if each offset from `first_offset` up to that of `next_entry` holds a transaction
   // marker or an aborted message. Fails with kHaltCode if one holds nothing. Blocks.
   Status verify_gap(std::int64_t first_offset, const TopicEntry& next_entry);
@@ -37,6 +40,7 @@ class GapVerifier {
   };
 
   Status connect_client();
+  std::int64_t count_unscanned_offsets(std::size_t partition, std::int64_t end_offset) const;
   Result<GapScan> restart_scan(std::int64_t first_offset, const TopicEntry& next_entry);
   // Continues the partition's current read, which has not passed `first_offset`.
   Result<GapScan> scan_gap(std::int64_t first_offset, const TopicEntry& next_entry);

@@ -192,15 +192,13 @@ Status TopicSession::verify_gap(const TopicEntry& entry) {
   Partition& partition = partitions_[entry.partition];
   if (!gap_verifier_ || is_defect_injected(Defect::kPassOffsetGap)) return {};
   if (partition.has_removed_message && !may_have_lost_tombstones()) return {};
-  if (!gap_verifier_->is_connected()) {
-    // The first gap of `entry`'s partition gets a scan of its own, whose verdict is final.
-    std::map<std::size_t, std::int64_t> first_offsets;
+  RETURN_IF_ERROR(gap_verifier_->prepare_scans(entry.partition, partition.next_offset, [&] {
+    std::map<std::size_t, std::int64_t> next_offsets;
     for (std::size_t index = 0; index < partitions_.size(); ++index) {
-      if (index != entry.partition && !partitions_[index].is_omitted)
-        first_offsets[index] = partitions_[index].next_offset;
+      if (!partitions_[index].is_omitted) next_offsets[index] = partitions_[index].next_offset;
     }
-    RETURN_IF_ERROR(gap_verifier_->start_scans(first_offsets));
-  }
+    return next_offsets;
+  }));
   Status status = gap_verifier_->verify_gap(partition.next_offset, entry);
   if (status || status.get_error().code != kHaltCode || !definition_.rules.allows_compaction())
     return status;

@@ -12,6 +12,7 @@ from harness.kafka_source import Source, fetch_person_ids, make_people, wait_unt
 from harness.scripted_broker import PartitionLog, ScriptedBroker
 
 EXPIRY_CAUSE = "a tombstone may have expired unread"
+HOUR_MS = 3_600_000
 START_MS = 1_700_000_000_000
 
 
@@ -76,38 +77,39 @@ def test_start_above_an_open_transaction_is_no_truncation(
     assert fetch_person_ids(source.client) == [2]
 
 
+@pytest.mark.parametrize("is_caught_up", [False, True])
 @pytest.mark.parametrize("interruption", ["delete", "restore"])
 def test_compacted_offset_halts_once_a_tombstone_may_have_expired(
     broker: ScriptedBroker,  # noqa: F811
     source: Source,  # noqa: F811
     restore_source: Restorer,  # noqa: F811
     interruption: str,
+    is_caught_up: bool,
 ) -> None:
+    """The source starts two hours ago, and an open transaction may keep it from catching up."""
+    start_ms = int(time.time() * 1000) - 2 * HOUR_MS
+    definition = {"allow_compaction": [], "start": {"timestamp": start_ms}}
     broker.cleanup_policy = "compact"
-    log = make_log(range(3))
-    log.batches[1] = b""
+    log = make_timed_log([start_ms, None, start_ms] + [start_ms] * (not is_caught_up), 0)
+    log.stable_offset = 3
     broker.partitions.append(log)
-    source.put_definition(allow_compaction=[])
+    source.put_definition(**definition)
     source.wait_for_offsets([3])
+    if is_caught_up:
+        wait_until_fresh(source.client)
     restore_source(source) if interruption == "restore" else source.delete_definition()
 
-    # Within the retention, which counts from the time before the interruption.
-    log.batches.append(b"")
-    append_person(log, 4)
-    source.put_definition(allow_compaction=[])
+    broker.tombstone_retention_ms = HOUR_MS
+    broker.partitions[0] = make_timed_log([start_ms, None, start_ms, None, start_ms], 0)
+    source.put_definition(**definition)
+    if not is_caught_up:
+        source.wait_for_state("halted", EXPIRY_CAUSE)
+        source.put_definition(allow_compaction=[], start={"0": 1})
+        source.wait_for_state("halted", EXPIRY_CAUSE)
+        assert fetch_person_ids(source.client) == [0, 2]
+        source.put_definition(allow_compaction=[], start={"0": 3})
     source.wait_for_offsets([5])
-    source.delete_definition()
-
-    broker.tombstone_retention_ms = 1000
-    log.batches.append(b"")
-    append_person(log, 6)
-    time.sleep(1)
-    source.put_definition(allow_compaction=[])
-    source.wait_for_state("halted", EXPIRY_CAUSE)
     assert fetch_person_ids(source.client) == [0, 2, 4]
-    source.put_definition(allow_compaction=[], start={"0": 6})
-    source.wait_for_offsets([7])
-    wait_until_fresh(source.client)
 
 
 def make_timed_log(times_ms: list[int | None], marker_count: int) -> PartitionLog:

@@ -196,6 +196,7 @@ class SimulatedKafkaClient final : public KafkaClient {
     if (!fetcher.is_in_range(log))
       return make_error(ErrorCode::kUnavailable, "offset {} is out of range", fetcher.offset);
     while (fetcher.offset < log.get_end_offset()) {
+      ++topic_.scanned_record_count;
       const std::int64_t offset = fetcher.offset++;
       const TopicRecord& record = log.records[offset];
       if (record.kind == RecordKind::kCompacted) continue;

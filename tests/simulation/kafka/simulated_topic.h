@@ -39,6 +39,7 @@ struct SimulatedTopic {
   Duration tombstone_retention = 24h;
   // An increment stops the fetches of all existing clients for good, without an error.
   std::uint64_t fetch_generation = 0;
+  std::uint64_t scanned_record_count = 0;  // Of all clients' poll_record.
 };
 
 // Its clients run on threads of the simulated gateway `gateway`. `topic` outlives their calls.

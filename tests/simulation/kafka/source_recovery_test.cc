@@ -113,6 +113,27 @@ TEST_F(SourceRecoveryTest, ReportsAndReplacesAClientThatStopsFetching) {
   expect_recovery(0s);
 }
 
+TEST_F(SourceRecoveryTest, TransactionDoesNotRereadTheMessagesSinceThePreviousOne) {
+  const auto commit_transaction = [&] {
+    for (TopicPartition& log : topic.partitions)
+      log.records.push_back({TopicRecord::Kind::kTransactionMarker});
+    run_under_load(1s);
+  };
+  commit_transaction();
+  for (TopicPartition& log : topic.partitions)
+    log.records.resize(log.records.size() + 60'000, {.value = "[]"});
+  ASSERT_TRUE(simulator.scheduler.run_until(
+      [&] {
+        return std::ranges::all_of(topic.partitions, [](const TopicPartition& log) {
+          return log.first_unfetched_offset == log.get_end_offset();
+        });
+      },
+      120s));
+  commit_transaction();
+  EXPECT_LT(topic.scanned_record_count, 1000);
+  expect_recovery(0s);
+}
+
 TEST_F(SourceRecoveryTest, OpenTransactionIsNoStall) {
   topic.partitions[0].open_transaction_offset = topic.partitions[0].get_end_offset();
   for (int index = 0; index < 100; ++index) {
