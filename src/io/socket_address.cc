@@ -3,6 +3,7 @@
 #include <arpa/inet.h>
 #include <netdb.h>
 
+#include <algorithm>
 #include <array>
 #include <charconv>
 #include <cstring>
@@ -55,7 +56,7 @@ bool is_loopback_host(const std::string& host) {
          (host.starts_with("127.") && is_numeric_host(host));
 }
 
-Result<SocketAddress> resolve_address(std::string_view address) {
+Result<std::vector<SocketAddress>> resolve_addresses(std::string_view address) {
   const Result<HostAndPort> parsed = parse_address(address);
   RETURN_IF_ERROR(parsed);
   const addrinfo hints{.ai_flags = AI_NUMERICSERV, .ai_socktype = SOCK_STREAM};
@@ -66,13 +67,22 @@ Result<SocketAddress> resolve_address(std::string_view address) {
     return make_error(ErrorCode::kUnavailable, "cannot resolve host '{}': {}", parsed->host,
                       gai_strerror(error));
   }
-  const addrinfo* chosen = entries;
-  while (chosen != nullptr && chosen->ai_family != AF_INET) chosen = chosen->ai_next;
-  if (chosen == nullptr) chosen = entries;
-  SocketAddress resolved{.size = chosen->ai_addrlen};
-  std::memcpy(&resolved.storage, chosen->ai_addr, chosen->ai_addrlen);
+  std::vector<SocketAddress> addresses;
+  for (const addrinfo* entry = entries; entry != nullptr; entry = entry->ai_next) {
+    addresses.push_back({.size = entry->ai_addrlen});
+    std::memcpy(&addresses.back().storage, entry->ai_addr, entry->ai_addrlen);
+  }
   freeaddrinfo(entries);
-  return resolved;
+  std::ranges::stable_partition(addresses, [](const SocketAddress& resolved) {
+    return resolved.storage.ss_family == AF_INET;
+  });
+  return addresses;
+}
+
+Result<SocketAddress> resolve_address(std::string_view address) {
+  const Result<std::vector<SocketAddress>> addresses = resolve_addresses(address);
+  RETURN_IF_ERROR(addresses);
+  return addresses->front();
 }
 
 }  // namespace epochgraph

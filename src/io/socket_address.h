@@ -6,6 +6,7 @@
 #include <cstdint>
 #include <string>
 #include <string_view>
+#include <vector>
 
 #include "base/result.h"
 
@@ -34,5 +35,7 @@ bool is_loopback_host(const std::string& host);
 
 // Blocks unless the host is numeric. Prefers IPv4 if the name has both kinds of address.
 Result<SocketAddress> resolve_address(std::string_view address);
+// All addresses, with that of resolve_address first.
+Result<std::vector<SocketAddress>> resolve_addresses(std::string_view address);
 
 }  // namespace epochgraph

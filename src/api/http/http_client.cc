@@ -13,7 +13,8 @@ namespace epochgraph {
 class HttpClient::Connection final : private StreamHandler {
  public:
   Status open_stream(const HttpEndpoint& endpoint) {
-    const Result<SocketAddress> address = resolve_address(endpoint.address);
+    const Result<SocketAddress> address = resolve_address(
+        endpoint.resolved_address.empty() ? endpoint.address : endpoint.resolved_address);
     RETURN_IF_ERROR(address);
     auto stream = Stream::connect_to(loop_, *address, endpoint.tls.get(),
                                      parse_address(endpoint.address)->host);

@@ -18,6 +18,7 @@ struct HttpEndpoint {
   std::string token;        // Sent under `authorization_scheme` unless empty.
   std::string authorization_scheme = "Bearer";
   std::uint64_t max_response_bytes = UINT64_MAX;
+  std::string resolved_address;  // If not empty, the one of `address` to connect to.
 };
 
 // Parses [http[s]://]HOST[:PORT][/PREFIX]. For https, an empty `ca_path` uses the system's store.
