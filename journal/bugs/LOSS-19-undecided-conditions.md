@@ -21,7 +21,9 @@ The guard is also the only way to declare an optional field, so any halt or repo
 **Now.** [Reading an absent field is an error](../design/mapping-absent-fields.md), also under `IS NOT NULL`. Only a field that the mapping marks as optional can be renamed unnoticed; each entry has a match counter.
 
 **Avro and Protobuf.** One schema cannot tell a renamed field from one that is added later, but the registry's history can. When a mapping has optional reads, each new schema is compared with eight previous versions.
-The source halts if a type has lost such a field and has gained only fields that the mapping does not read; reading the new name is the remedy that the JSON case lacks.
-Remembering the schemas that a consumer has seen was rejected: its successor would not halt. Avro's aliases are optional, so they would miss most renamings.
-It costs up to nine more requests for each schema, and a halt when a dropped field is followed by an unrelated new one. A registry that does not list a schema's versions is not checked.
+The source halts if a type has lost such a field, and a new field that the mapping does not read has its Protobuf number or lists it among its Avro `aliases`. Reading the new name is the remedy that the JSON case lacks.
+Remembering the schemas that a consumer has seen was rejected: its successor would not halt. It costs up to nine more requests for each schema. A registry that does not list a schema's versions is not checked.
+
+A first fix took any new field for the new name. It halted correct sources when a dropped field was followed by an unrelated one, and was replaced. Without an alias, an Avro renaming
+gives the same two schemas as that change, so it stays open, with a test in `tests/known_bugs/test_kafka_mapping.py`.
 Tests: `RenamedOptionalFieldIsFoundInEarlierVersions`, `test_fault_of_a_schema_is_never_skipped`, and `test_renamed_optional_field_halts` with Apicurio.

@@ -6,11 +6,13 @@
 
 **Cause.** Both inputs have two valid readings, and the mapping took one.
 
-**Fix.** Exactly those inputs halt the source, also with `"skip"`: milliseconds whose digits are a date and time, by the rule of `import`, and an undeclared key whose first byte is its Avro length.
-A duration states the unit, and `key_format` the format.
+**Open.** The rules stay those of 0.3.0: an undeclared key is text, and a number is milliseconds.
 
-**Options.** Requiring `key_format` and a unit in every definition would refuse most definitions of 0.3.0, and would not protect stored ones.
+**Failed attempt.** Halting at exactly the inputs with two readings stopped correct topics: one uppercase UUID key in 16 starts with `F`, the length of the other 35 bytes in Avro,
+and dates of birth from 1973 to 1982 can spell a date and time. It was reverted.
 
-**Cost.** Some right inputs halt until they are declared: an undeclared UUID key in capitals that starts with `F`, and some times from 1973 to 1982 in milliseconds.
+**Proof.** Each such message has the bytes of a correct one under the same definition, so a consumer that refuses one refuses both.
 
-**Test.** `KeyThatIsAlsoAnAvroStringNeedsItsFormat`, `DigitsOfADateAndTimeAreNoMilliseconds`.
+**Options.** Requiring `key_format` and a unit in every definition would refuse most definitions of 0.3.0, and would not protect stored ones. A producer of bare Avro strings would still pass as `text`.
+
+**Test.** `KeysAndTimesAreReadByTheirRuleAlone`. `tests/known_bugs/test_kafka_mapping.py` has both open cases.

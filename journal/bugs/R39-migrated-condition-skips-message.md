@@ -14,4 +14,4 @@ The rare differences in computed nulls remain; no fix for them was tried.
 
 **Cost.** One more evaluation of each condition for a message that matches no entry.
 
-**Test.** `MessageThatLacksATestedFieldMustMatchAnEntry`; `GivesTheRecordedEventsOfTheLegacyLanguage` shows that valid messages of 0.2.1 stay valid.
+**Test.** `MessageThatLacksATestedFieldMustMatchAnEntry`; `GivesTheRecordedEventsOfTheLegacyLanguage` shows that valid messages of 0.2.1 stay valid. `tests/known_bugs/test_kafka_mapping.py` has an open case.

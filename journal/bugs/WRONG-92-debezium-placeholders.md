@@ -12,4 +12,4 @@
 
 **Cost.** One more name to compare for each nested object that a mapping reads.
 
-**Test.** `EveryFormOfThePlaceholderEndsARead`.
+**Test.** `EveryFormOfThePlaceholderEndsARead`. `tests/known_bugs/test_kafka_mapping.py` has the open case.

@@ -8,6 +8,8 @@
 
 **Fix.** The float carries a tag for its exact value, which conversions, arithmetic and comparisons use; see [the design](../design/closed-decoders.md). Its text is plain notation without trailing fractional zeros.
 
-**Cost.** `toString` of a decimal changes from `4711.0` to `4711`, and from `1.2345678E7` to `12345678`. `toString(toFloat(...))` gives the earlier ids. Float arithmetic in queries tests the tag.
+**Upgrade.** The first fix changed `toString` from `4711.0` to `4711` for every source, so a running one stored a second node. A source name of 0.3.0 now has `legacy_ids`; see the design.
 
-**Test.** `DecimalsStayExactUntilTheirTarget`, `DecimalInAJsonNumberIsExactOrRefused`.
+**Cost.** A source with `legacy_ids` halts where rounding changes an id, and evaluates its ids twice for a message with a decimal that its float does not identify. Float arithmetic in queries tests the tag.
+
+**Test.** `DecimalsStayExactUntilTheirTarget`, `DecimalInAJsonNumberIsExactOrRefused`, `LegacyIdsOfDecimalsAreThoseOfTheirFloats`, `tests/upgrade/test_mapping_steps.py`.

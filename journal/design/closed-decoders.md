@@ -28,6 +28,18 @@ Whether an unset field is null comes from the original syntax. Every enum is the
 | A new type of value | Rejected. Every function and the wire format would need it. |
 | A float with a tag, which indexes the message's exact values | Chosen. Copies keep the tag, and every function that does not know it gives the float of 0.3.0. |
 
+## Ids of 0.3.0
+
+Exact values have other texts than 0.3.0 stored, so a source name that it knew keeps its readings (`legacy_ids`).
+
+| Option | Outcome |
+| --- | --- |
+| An upgrade step that rewrites the mapping | Rejected. A source whose operator misses it stores each element twice. |
+| A flag that the next `PUT` clears | Rejected. A `PUT` also resumes a halted or restored source, and changes a password. |
+| A record for each name, which outlives a `DELETE` as its offsets do | Chosen. A name without one is from 0.3.0. It is written from cluster version 5 on, and the definition's format is unchanged. |
+
+Such a source computes ids, conditions and strings with floats, and other properties exactly. If a message has a decimal that its float does not identify, each id is computed both ways, and a difference halts the source.
+
 ## Tests
 
 Two generators write a schema and a message from a string of choices, through libavro and libprotobuf. A unit test compares 2,000 of each with the decoders. The fuzz target does the same, and then edits the schema and the bytes.

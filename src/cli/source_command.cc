@@ -55,7 +55,7 @@ std::string build_preview_request(const SourceOptions& options) {
   writer.begin_object();
   if (!options.path.empty()) {
     const JsonElement definition = parse_json(parser, read_text_file(options.path), kInvalid);
-    for (const char* key : {"key_format", "value_format"}) {
+    for (const char* key : {"key_format", "value_format", "legacy_ids", "debezium"}) {
       if (JsonElement format; definition[key].get(format) == simdjson::SUCCESS)
         writer.write_key(key).write_raw(simdjson::minify(format));
     }

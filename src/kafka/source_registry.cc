@@ -290,6 +290,10 @@ Result<Updates> SourceRegistry::build_put_updates(const std::string& name,
   if (source.definition.expected_identity == TopicIdentity())
     source.definition.expected_identity = std::move(start_identity);
   Updates updates = make_put_updates(source);
+  const Result<Updates> rule_updates = make_value_rule_updates(
+      timeline, name, source.definition.value_rules, !current && !is_topic_known && !has_positions);
+  RETURN_IF_ERROR(rule_updates);
+  updates.insert(updates.end(), rule_updates->begin(), rule_updates->end());
   if (timeline.get_newest_catalog()->cluster_version == kThirdClusterVersion &&
       (!source.definition.mapping.empty() ||
        compute_lag(read_positions(timeline, name, timeline.get_newest_epoch()),

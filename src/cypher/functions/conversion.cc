@@ -49,8 +49,8 @@ Value convert_to_string(const Value& value) {
     case ValueType::kInt:
       return Value::make_string(std::to_string(value.get_int()));
     case ValueType::kFloat:
-      return Value::make_string(is_decimal(value) ? format_decimal(get_decimal(value))
-                                                  : format_float(value.get_float()));
+      return Value::make_string(has_decimal_text(value) ? format_decimal(get_decimal(value))
+                                                        : format_float(value.get_float()));
     case ValueType::kBool:
       return Value::make_string(value.get_bool() ? "true" : "false");
     case ValueType::kDuration:
@@ -62,7 +62,8 @@ Value convert_to_string(const Value& value) {
 
 Value convert_to_integer(const Value& value) {
   if (value.is_int()) return value;
-  if (is_decimal(value)) return convert_to_integer(convert_to_string(value));
+  if (is_decimal(value))
+    return convert_to_integer(Value::make_string(format_decimal(get_decimal(value))));
   if (value.is_bool()) return Value::make_int(value.get_bool() ? 1 : 0);
   if (value.is_string()) {
     std::int64_t integer = 0;

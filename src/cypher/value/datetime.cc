@@ -34,13 +34,14 @@ std::optional<std::int64_t> find_date_field(const LocalTime& local, const auto& 
   return std::nullopt;
 }
 
-std::optional<std::int64_t> find_time_field(std::int64_t millis, const auto& is_field) {
+std::optional<std::int64_t> find_time_field(std::int64_t millis, std::int64_t extra_nanoseconds,
+                                            const auto& is_field) {
   if (is_field("hour")) return millis / 3'600'000;
   if (is_field("minute")) return millis / 60'000 % 60;
   if (is_field("second")) return millis / 1000 % 60;
   if (is_field("millisecond")) return millis % 1000;
-  if (is_field("microsecond")) return millis % 1000 * 1000;
-  if (is_field("nanosecond")) return millis % 1000 * kNanosPerMillisecond;
+  if (is_field("microsecond")) return millis % 1000 * 1000 + extra_nanoseconds / 1000;
+  if (is_field("nanosecond")) return millis % 1000 * kNanosPerMillisecond + extra_nanoseconds;
   return std::nullopt;
 }
 
@@ -115,8 +116,11 @@ std::string format_temporal(const Value& temporal) {
     text += 'T';
   }
   text += fmt::format("{:02}:{:02}", millis / 3'600'000, millis / 60'000 % 60);
-  if (millis % 60'000 != 0) text += fmt::format(":{:02}", millis / 1000 % 60);
-  if (millis % 1000 != 0) text += fmt::format(".{:03}", millis % 1000);
+  const std::uint32_t nanos = temporal.get_extra_nanoseconds();
+  if (millis % 60'000 != 0 || nanos != 0) text += fmt::format(":{:02}", millis / 1000 % 60);
+  if (millis % 1000 != 0 || nanos != 0) text += fmt::format(".{:03}", millis % 1000);
+  if (nanos != 0) text += fmt::format("{:03}", nanos / 1000);
+  if (nanos % 1000 != 0) text += fmt::format("{:03}", nanos % 1000);
   if (kTypesWithZone.intersects(temporal.get_type()))
     text += format_offset(local.zone.offset_seconds);
   if (local.zone.zone_id != 0) text += fmt::format("[{}]", format_time_zone(local.zone));
@@ -134,7 +138,8 @@ Value get_temporal_field(const Value& temporal, std::string_view name) {
   }
   const LocalTime local = LocalTime::from_value(temporal);
   if (kTypesWithTime.intersects(type)) {
-    if (const auto field = find_time_field(local.millis_of_day, is_field))
+    if (const auto field =
+            find_time_field(local.millis_of_day, temporal.get_extra_nanoseconds(), is_field))
       return Value::make_int(*field);
   }
   if (kTypesWithDate.intersects(type)) {

@@ -3,6 +3,8 @@
 #include <absl/strings/numbers.h>
 #include <fmt/format.h>
 
+#include <algorithm>
+#include <charconv>
 #include <cmath>
 #include <vector>
 
@@ -15,8 +17,30 @@ constexpr std::int32_t kMaxScale = 400;
 constexpr double kMinInexactInteger = 0x1p53;
 constexpr __int128 kMinUnscaled = static_cast<__int128>(static_cast<unsigned __int128>(1) << 127);
 
+struct TaggedDecimal {
+  Decimal decimal;
+  bool is_ambiguous = false;  // Its float does not identify it. Not computed with kExact.
+};
+
 // A tag is an index plus 1.
-thread_local std::vector<Decimal> decimals;
+thread_local std::vector<TaggedDecimal> decimals;
+thread_local ValuePrecision current_precision = ValuePrecision::kExact;
+
+// Whether the shortest text of `number` has the digits of `unscaled`, which has no trailing zero.
+bool has_same_digits(double number, __int128 unscaled) {
+  std::array<char, 32> buffer{};
+  const char* end =
+      std::to_chars(buffer.begin(), buffer.end(), number, std::chars_format::scientific).ptr;
+  std::string digits(buffer.cbegin(), std::find(buffer.cbegin(), end, 'e'));
+  std::erase(digits, '.');
+  return digits == fmt::format("{}", unscaled);
+}
+
+const TaggedDecimal& get_tagged_decimal(std::uint32_t tag) {
+  GRAPH_CHECK(tag > 0 && tag <= decimals.size(), "decimal {} of {} was discarded", tag,
+              decimals.size());
+  return decimals[tag - 1];
+}
 
 // Returns false on overflow.
 bool raise_scale(Decimal& decimal, std::int32_t min_scale) {
@@ -63,6 +87,27 @@ bool apply_exactly(DecimalOperator decimal_operator, Decimal& left, Decimal righ
 
 }  // namespace
 
+PrecisionScope::PrecisionScope(ValuePrecision precision)
+    : previous_precision_(std::exchange(current_precision, precision)) {}
+
+PrecisionScope::~PrecisionScope() { current_precision = previous_precision_; }
+
+bool has_exact_precision() { return current_precision == ValuePrecision::kExact; }
+
+bool has_ambiguous_decimals() {
+  return std::ranges::any_of(decimals, &TaggedDecimal::is_ambiguous);
+}
+
+bool is_tag_in_use(std::uint32_t tag) {
+  if (current_precision == ValuePrecision::kLegacy) return get_tagged_decimal(tag).is_ambiguous;
+  return current_precision != ValuePrecision::kRounded;
+}
+
+bool has_decimal_text(const Value& value) {
+  return is_decimal(value) &&
+         (has_exact_precision() || get_tagged_decimal(value.get_float_tag()).is_ambiguous);
+}
+
 std::optional<Value> make_decimal(Decimal decimal) {
   if (decimal.unscaled == 0) decimal.scale = 0;
   if (decimal.scale < -kMaxScale || decimal.scale > kMaxScale) return std::nullopt;
@@ -73,16 +118,19 @@ std::optional<Value> make_decimal(Decimal decimal) {
       std::isinf(number)) {
     return std::nullopt;
   }
-  if (Decimal whole = decimal; std::abs(number) >= kMinInexactInteger && whole.scale <= 0 &&
-                               raise_scale(whole, 0) &&
+  if (Decimal whole = decimal; has_exact_precision() && std::abs(number) >= kMinInexactInteger &&
+                               whole.scale <= 0 && raise_scale(whole, 0) &&
                                whole.unscaled == static_cast<std::int64_t>(whole.unscaled)) {
     return Value::make_int(static_cast<std::int64_t>(whole.unscaled));
   }
-  decimals.push_back(decimal);
+  decimals.push_back(
+      {decimal, !has_exact_precision() && !has_same_digits(number, decimal.unscaled)});
   return Value::make_tagged_float(number, static_cast<std::uint32_t>(decimals.size()));
 }
 
-Value make_rounded_decimal(double number) { return Value::make_tagged_float(number, kRoundedTag); }
+Value make_rounded_decimal(double number) {
+  return Value::make_tagged_float(number, has_exact_precision() ? kRoundedTag : 0);
+}
 
 void discard_decimals() {
   constexpr std::size_t kMaxRetainedCount = 1024;
@@ -97,9 +145,7 @@ Decimal get_decimal(const Value& value) {
                 "a decimal in a JSON number has over 15 digits, so it is not exact; apply "
                 "toFloat() first, or set the converter's decimal.format to BASE64");
   }
-  GRAPH_CHECK(tag > 0 && tag <= decimals.size(), "decimal {} of {} was discarded", tag,
-              decimals.size());
-  return decimals[tag - 1];
+  return get_tagged_decimal(tag).decimal;
 }
 
 std::string format_decimal(const Decimal& decimal) {

@@ -17,17 +17,45 @@ struct Decimal {
   std::int32_t scale = 0;
 };
 
-// Returns an integer for a whole number that only an integer holds exactly, so that it also
-// compares exactly. Returns nullopt outside the range of a float.
+// How this thread reads a message's values, for the ids that release 0.3.0 stored.
+enum class ValuePrecision : std::uint8_t {
+  kExact,
+  kLegacyText,  // Exact arithmetic, and the text of kLegacy.
+  kLegacy,      // As in 0.3.0, except for a decimal that its float does not identify.
+  kRounded,     // As in 0.3.0: every decimal is a plain float.
+};
+
+class PrecisionScope {
+ public:
+  explicit PrecisionScope(ValuePrecision precision);
+  PrecisionScope(const PrecisionScope&) = delete;
+  PrecisionScope& operator=(const PrecisionScope&) = delete;
+  ~PrecisionScope();
+
+ private:
+  ValuePrecision previous_precision_;
+};
+
+bool has_exact_precision();
+
+// With kExact, returns an integer for a whole number that only an integer holds exactly, so that it
+// also compares exactly. Returns nullopt outside the range of a float.
 std::optional<Value> make_decimal(Decimal decimal);
-// A decimal whose digits are lost.
+// A decimal whose digits are lost. Only with kExact does it differ from a plain float.
 Value make_rounded_decimal(double number);
 // Invalidates this thread's decimals.
 void discard_decimals();
 
+// True if the float of some decimal of this thread does not identify it.
+bool has_ambiguous_decimals();
+// Whether the current ValuePrecision uses the exact value of `tag`.
+bool is_tag_in_use(std::uint32_t tag);
+
 inline bool is_decimal(const Value& value) {
-  return value.is_float() && value.get_float_tag() != 0;
+  return value.is_float() && value.get_float_tag() != 0 && is_tag_in_use(value.get_float_tag());
 }
+// True for a decimal whose text under the current ValuePrecision is not that of its float.
+bool has_decimal_text(const Value& value);
 // Its `unscaled` has no trailing zero. Requires is_decimal(value). Throws ErrorException for a
 // rounded decimal.
 Decimal get_decimal(const Value& value);

@@ -106,6 +106,11 @@ class Value {
     return {static_cast<std::uint64_t>(value), make_tail(type) | std::uint64_t{zone.zone_id} << 32 |
                                                    static_cast<std::uint32_t>(zone.offset_seconds)};
   }
+  // A value in UTC or without a zone, from a Kafka message. Only copies keep `extra_nanoseconds`,
+  // which are below a millisecond, and no comparison sees them.
+  static Value make_precise_temporal(const Value& temporal, std::uint32_t extra_nanoseconds) {
+    return {temporal.word_, make_tail(temporal.get_type()) | kPreciseBit | extra_nanoseconds};
+  }
   // A node reference: its identity without its id or properties.
   static Value make_node(const NodeKey& key) {
     return {key.low,
@@ -166,7 +171,11 @@ class Value {
   std::uint32_t get_float_tag() const { return static_cast<std::uint32_t>(tail_); }  // Or 0.
   double get_number() const { return is_int() ? static_cast<double>(get_int()) : get_float(); }
   TimestampMs get_datetime() const { return get_int(); }  // Of any temporal value.
+  std::uint32_t get_extra_nanoseconds() const {
+    return (tail_ & kPreciseBit) != 0 ? static_cast<std::uint32_t>(tail_) : 0;
+  }
   TimeZone get_time_zone() const {
+    if ((tail_ & kPreciseBit) != 0) return {};
     return {static_cast<std::int32_t>(tail_), static_cast<std::uint16_t>(tail_ >> 32)};
   }
   std::string_view get_string() const {
@@ -255,6 +264,7 @@ class Value {
 
   static constexpr std::size_t kNodeWireBytes = 15;
   static constexpr std::uint64_t kHeapBit = std::uint64_t{1} << 63;
+  static constexpr std::uint64_t kPreciseBit = std::uint64_t{1} << 48;  // Of a temporal value.
   static constexpr std::uint64_t make_tail(ValueType type) {
     return std::uint64_t{static_cast<std::uint8_t>(type)} << 56;
   }

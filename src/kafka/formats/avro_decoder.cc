@@ -5,6 +5,7 @@
 #include <memory_resource>
 
 #include "base/bytes.h"
+#include "cypher/value/decimal.h"
 #include "kafka/formats/avro_schema.h"
 #include "kafka/formats/schema_decoder.h"
 #include "kafka/formats/source_message.h"
@@ -149,14 +150,35 @@ Value convert_big_decimal(std::string_view bytes) {
   return convert_decimal(unscaled_bytes, scale);
 }
 
+[[noreturn]] void refuse_legacy_reading(std::string_view subject) {
+  throw_error(kUnskippableCode,
+              "release 0.3.0 misread {}, so stored ids may differ; to read it correctly, set "
+              "\"legacy_ids\" to false",
+              subject);
+}
+
+// A registry's serializers write the schema "bytes" without a length. Release 0.3.0 needed one.
+std::string_view read_root_bytes(std::string_view message) {
+  if (has_exact_precision()) return message;
+  ByteReader reader(message);
+  const std::string_view bytes = read_bytes(reader);
+  if (!reader.is_ok() || !reader.is_at_end())
+    refuse_legacy_reading("the schema \"bytes\" without a length");
+  return bytes;
+}
+
 Value convert_binary(const Node& node) {
   switch (node.type->logical_type) {
     case AvroLogicalType::kDecimal:
+      if (node.type->legacy_scale != node.type->decimal_scale && !has_exact_precision()) {
+        if (!node.type->legacy_scale) return convert_bytes(node.bytes);
+        refuse_legacy_reading("the scale of this decimal");
+      }
       if (!node.type->decimal_scale)
         throw_error(kUnskippableCode, "the scale of a decimal in the Avro schema is no integer");
       return convert_decimal(node.bytes, node.type->decimal_scale);
     case AvroLogicalType::kBigDecimal:
-      return convert_big_decimal(node.bytes);
+      return has_exact_precision() ? convert_big_decimal(node.bytes) : convert_bytes(node.bytes);
     case AvroLogicalType::kUuid:
       return convert_uuid(node.bytes);
     default:
@@ -254,8 +276,8 @@ class AvroDecoder final : public SchemaDecoder {
 
   Value decode_message(std::string_view bytes, const MessageProjection& projection) const override {
     const AvroType& type = schema_->get_root();
-    // A registry's serializers write the schema "bytes" without a length.
-    if (type.kind == AvroKind::kBytes) return convert_binary({.type = &type, .bytes = bytes});
+    if (type.kind == AvroKind::kBytes)
+      return convert_binary({.type = &type, .bytes = read_root_bytes(bytes)});
     std::array<std::byte, 16 << 10> initial_buffer;  // NOLINT(*-member-init)
     return convert_node(TreeReader(bytes, initial_buffer).read_message(type), projection);
   }

@@ -19,7 +19,7 @@ using JsonResult = simdjson::simdjson_result<element>;
 constexpr int kMaxJsonDepth = 512;
 constexpr auto kAttributeNames = std::to_array<std::string_view>(
     {"type", "name", "namespace", "fields", "symbols", "items", "values", "size", "logicalType",
-     "scale", "connect.name", "connect.parameters"});
+     "scale", "aliases", "connect.name", "connect.parameters"});
 // By AvroKind.
 constexpr auto kPrimitiveNames = std::to_array<std::string_view>(
     {"null", "boolean", "int", "long", "float", "double", "bytes", "string"});
@@ -119,6 +119,8 @@ void read_logical_type(element json, AvroType& type) {
     const JsonResult connect_scale = json["connect.parameters"]["scale"];
     type.decimal_scale = parse_scale(
         json["scale"].error() == simdjson::NO_SUCH_FIELD ? connect_scale : json["scale"]);
+    if (logical_type == "decimal")
+      type.legacy_scale = json["scale"].is_int64() ? type.decimal_scale : 0;
   } else if (logical_type == "big-decimal" && type.kind == AvroKind::kBytes) {
     type.logical_type = AvroLogicalType::kBigDecimal;
   } else if (logical_type == "uuid" && type.fixed_size == 16) {
@@ -148,7 +150,15 @@ RecordTypes AvroSchema::list_record_types() const {
   RecordTypes types = references_ ? references_->list_record_types() : RecordTypes();
   for (const auto& [name, named] : named_types_) {
     if (named.type->kind != AvroKind::kRecord) continue;
-    for (const std::string_view field_name : named.type->names) types[name].emplace(field_name);
+    for (const element field : get_attribute<simdjson::dom::array>(named.definition, "fields")) {
+      const std::string field_name(get_text(field["name"]));
+      FieldNames& identifiers = types[name][field_name] = {field_name};
+      if (simdjson::dom::array aliases; field["aliases"].get(aliases) == simdjson::SUCCESS) {
+        for (const element alias : aliases) {
+          if (alias.is_string()) identifiers.emplace(alias.get_string().value_unsafe());
+        }
+      }
+    }
   }
   return types;
 }

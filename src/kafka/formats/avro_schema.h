@@ -50,6 +50,7 @@ struct AvroType {
   const TemporalEncoding* temporal_encoding = nullptr;
   AvroLogicalType logical_type = AvroLogicalType::kNone;
   std::optional<std::int64_t> decimal_scale;  // Absent if the schema's scale is no integer.
+  std::optional<std::int64_t> legacy_scale;   // Absent unless release 0.3.0 read it as a decimal.
 };
 
 class AvroSchema {

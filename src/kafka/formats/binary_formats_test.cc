@@ -2,7 +2,9 @@
 #include <google/protobuf/descriptor.pb.h>
 
 #include <random>
+#include <thread>
 
+#include "cypher/value/decimal.h"
 #include "kafka/formats/generated_message_fixture.h"
 #include "kafka/formats/message_decoder.h"
 #include "kafka/mapping/mapping_test_fixture.h"
@@ -279,6 +281,49 @@ TEST_F(BinaryFormatTest, AvroValuesAreExactOrRefused) {
   }
 }
 
+TEST_F(BinaryFormatTest, LegacyPrecisionKeepsTheEarlierReadings) {
+  const PrecisionScope scope(ValuePrecision::kLegacy);
+  EXPECT_EQ(decode_avro(R"("bytes")", encode_text("a")), R"("YQ==")");
+  EXPECT_THAT(decode_avro(R"("bytes")", "a"), MatchesRegex("unskippable.*legacy_ids.*"));
+  const auto decode_decimal = [&](std::string_view attributes) {
+    return decode_avro(fmt::format(R"({{"type": "bytes", {}}})", attributes),
+                       encode_text("\x04\xe2"));
+  };
+  EXPECT_EQ(decode_decimal(R"("logicalType": "decimal", "scale": 2)"), "12.5");
+  EXPECT_EQ(decode_decimal(R"("logicalType": "big-decimal")"), R"("BOI=")");
+  EXPECT_EQ(decode_decimal(R"("connect.name": "org.apache.kafka.connect.data.Decimal")"),
+            R"("BOI=")");
+  EXPECT_THAT(decode_decimal(R"("logicalType": "decimal", "scale": "2")"),
+              MatchesRegex("unskippable.*legacy_ids.*"));
+  EXPECT_EQ(decode_protobuf(R"(syntax = "proto3"; import "confluent/meta.proto";
+      message Value { VariableScaleDecimal b = 2;
+        int64 c = 3 [(confluent.field_meta).params = {key: "connect.name", value: "io.debezium.time.Date"}];
+        message VariableScaleDecimal { int32 scale = 1; bytes value = 2; } })",
+                            "\0"s + encode_field(2, encode_field(1, 2)) + encode_field(3, 31)),
+            R"({"b":{"scale":2,"value":""},"c":31})");
+}
+
+TEST_F(BinaryFormatTest, TimestampsKeepTheirDigitsBelowAMillisecond) {
+  const auto get_extra_nanoseconds = [&](MessageFormat format, std::string_view type,
+                                         std::string_view schema, const std::string& payload) {
+    register_schema(fmt::format("/schemas/ids/{}", ++id_), type, schema);
+    get_or_throw(registry_.load_schema(id_));
+    const Value value =
+        decoder_.decode_value("\0\0\0\0"s + static_cast<char>(id_) + payload, format, projection_);
+    return value.find_entry("t")->get_extra_nanoseconds();
+  };
+  EXPECT_EQ(get_extra_nanoseconds(MessageFormat::kAvro, "AVRO",
+                                  R"({"type": "record", "name": "R", "fields":
+      [{"name": "t", "type": {"type": "long", "logicalType": "timestamp-micros"}}]})",
+                                  encode_long(-1200)),
+            800'000);
+  EXPECT_EQ(get_extra_nanoseconds(MessageFormat::kProtobuf, "PROTOBUF",
+                                  R"(import "google/protobuf/timestamp.proto";
+      message P { optional google.protobuf.Timestamp t = 1; })",
+                                  "\0"s + encode_field(1, encode_field(2, 5'000'007))),
+            7);
+}
+
 TEST_F(BinaryFormatTest, UncompilableSchemaIsNotSkipped) {
   EXPECT_THAT(decode_avro(R"("x.Card")", ""), MatchesRegex("unskippable.*x.Card.*not defined"));
   for (const char* schema : {"", "{", R"("int", "int")", "7", R"({"type": "array"})"})
@@ -379,15 +424,17 @@ TEST_F(BinaryFormatTest, RenamedOptionalFieldIsFoundInEarlierVersions) {
     return status ? "loaded" : status.get_error().message;
   };
   const std::string old_field = "int32 amount = 1;";
-  const std::string new_field = "int32 total = 2;";
-  const auto names_both_fields = MatchesRegex(".*lost the field .amount.*gained .total.*");
+  const std::string new_field = "int32 total = 1;";
+  const std::string other_field = "int32 note = 2;";
+  const auto names_both_fields = MatchesRegex(".*renamed the field .amount.*to .total.*");
   EXPECT_THAT(load_last_version({old_field, new_field}, {"amount"}), names_both_fields);
-  EXPECT_THAT(load_last_version({old_field, old_field + new_field, new_field}, {"amount"}),
+  EXPECT_THAT(load_last_version({old_field, new_field, new_field + other_field}, {"amount"}),
               names_both_fields);
+  EXPECT_EQ(load_last_version({old_field, other_field}, {"amount"}), "loaded");
   EXPECT_EQ(load_last_version({old_field, new_field}, {"amount", "total"}), "loaded");
   EXPECT_EQ(load_last_version({old_field, new_field}, {"other"}), "loaded");
-  EXPECT_EQ(load_last_version({old_field + new_field, new_field}, {"amount"}), "loaded");
-  EXPECT_EQ(load_last_version({new_field, old_field + new_field}, {"amount"}), "loaded");
+  EXPECT_EQ(load_last_version({old_field + other_field, "int32 note = 1;"}, {"amount"}), "loaded");
+  EXPECT_EQ(load_last_version({other_field, old_field + other_field}, {"amount"}), "loaded");
   // This registry does not list the schema's versions.
   register_schema("/schemas/ids/99", "PROTOBUF", "message P { optional int32 total = 1; }");
   EXPECT_TRUE(registry_.load_schema(99, {{"amount"}, {"amount"}}));
@@ -409,6 +456,32 @@ TEST_F(BinaryFormatTest, SchemasShareTheirReferences) {
   }
   registry_.evict_schemas();
   for (std::uint32_t id = 1; id <= id_; ++id) EXPECT_NE(registry_.find_schema(id), nullptr);
+}
+
+// As the threads of a ConverterPool do. No thread has used the schema before the others start.
+TEST_F(BinaryFormatTest, ThreadsShareCompiledSchemas) {
+  register_schema("/subjects/p/versions/1?deleted=true", "PROTOBUF",
+                  "message C { map<string, int32> m = 1; optional string s = 2 [default = 'd']; }");
+  register_schema("/schemas/ids/1", "PROTOBUF",
+                  R"(import "c.proto"; import "google/protobuf/timestamp.proto"; enum E { X = 0; }
+      message P { optional C c = 1; optional google.protobuf.Timestamp t = 2; repeated E e = 3; map<int32, C> m = 4; })",
+                  R"([{"name": "c.proto", "subject": "p", "version": 1}])");
+  ASSERT_TRUE(registry_.load_schema(1));
+  const std::string message = "\0\0\0\0\1\0"s +
+                              encode_field(1, encode_field(1, encode_field(1, "k"))) +
+                              encode_field(2, "") + encode_field(3, 0) + encode_field(4, "");
+  std::vector<std::jthread> threads(4);
+  for (std::jthread& thread : threads) {
+    thread = std::jthread([&] {
+      MessageDecoder decoder(&registry_);
+      for (int index = 0; index < 200; ++index) {
+        ASSERT_EQ(
+            format_json(decoder.decode_value(message, MessageFormat::kProtobuf,
+                                             MessageProjection::get_whole())),
+            R"({"c":{"m":{"k":0},"s":"d"},"e":["X"],"m":{"0":{"m":{},"s":"d"}},"t":"1970-01-01T00:00:00.000Z"})");
+      }
+    });
+  }
 }
 
 TEST_F(BinaryFormatTest, FullCacheEvictsOnlyItsExcess) {
@@ -470,13 +543,24 @@ TEST_F(MessageMapperTest, EveryFormOfThePlaceholderEndsARead) {
       EXPECT_EQ(evaluate_text(expression, {.value = json}), "omitted") << json << expression;
     }
   }
-  options_.value_format = MessageFormat::kJson;
+  options_ = {.value_format = MessageFormat::kJson, .value_rules = {.is_debezium = true}};
   const std::string dates = fmt::format(
       R"({{"schema": {{"items": {{"name": "io.debezium.time.Date"}}}}, "payload": {}}})", codes);
   EXPECT_EQ(evaluate_text("toString(value.payload[0])", {.value = dates}), "omitted");
 }
 
+TEST_F(MessageMapperTest, PlaceholderIsPlainTextOutsideDebezium) {
+  const std::string text = R"("__debezium_unavailable_value")";
+  const std::string json = fmt::format(R"({{"note": {0}, "after": {{"note": {0}}}}})", text);
+  EXPECT_EQ(evaluate_text("value.note", {.value = json}), text);
+  EXPECT_EQ(test_condition("value.note STARTS WITH '__'", {.value = json}), "matched");
+  EXPECT_EQ(evaluate_text("value.after.note", {.value = json}), "omitted");
+  options_.value_rules.is_debezium = false;
+  EXPECT_EQ(evaluate_text("value.after.note", {.value = json}), text);
+}
+
 TEST_F(MessageMapperTest, PlaceholderOfAnUnchangedValueIsNeverStored) {
+  options_.value_rules.is_debezium = true;
   const SourceMessage message{.value = R"({"note": "__debezium_unavailable_value"})"};
   for (const char* expression :
        {"value.note", "toUpper(value.note)", "coalesce(optional(value.note), 'x')"})

@@ -24,6 +24,7 @@ struct TemporalEncoding {
 namespace {
 
 constexpr ErrorCode kInvalid = ErrorCode::kInvalidEvent;
+constexpr std::int64_t kNanosPerMilli = 1'000'000;
 
 constexpr auto kTemporalEncodings = std::to_array<TemporalEncoding>({
     {"org.apache.kafka.connect.data.Date", ValueType::kDateTime, kMillisPerDay},
@@ -58,10 +59,19 @@ Value convert_temporal(const TemporalEncoding& encoding, const Value& value) {
   if (!value.is_int()) throw_error(kInvalid, "a value of {} must be an integer", encoding.name);
   const __int128 milliseconds =
       __int128{divide_rounding_down(value.get_int(), encoding.divisor)} * encoding.multiplier;
-  if (encoding.type == ValueType::kDateTime) return make_checked_datetime(milliseconds);
   if (encoding.type == ValueType::kLocalTime && (milliseconds < 0 || milliseconds >= kMillisPerDay))
     throw_error(kInvalid, "a value of {} must be a time of day", encoding.name);
-  return make_local_temporal(encoding.type, milliseconds);
+  return add_extra_nanoseconds(
+      encoding.type == ValueType::kDateTime ? make_checked_datetime(milliseconds)
+                                            : make_local_temporal(encoding.type, milliseconds),
+      value.get_int() % encoding.divisor * (kNanosPerMilli / encoding.divisor));
+}
+
+Value add_extra_nanoseconds(const Value& temporal, std::int64_t nanoseconds) {
+  const std::int64_t extra =
+      nanoseconds - divide_rounding_down(nanoseconds, kNanosPerMilli) * kNanosPerMilli;
+  if (extra == 0 || !has_exact_precision()) return temporal;
+  return Value::make_precise_temporal(temporal, static_cast<std::uint32_t>(extra));
 }
 
 Value convert_decimal(std::string_view bytes, std::optional<std::int64_t> scale) {

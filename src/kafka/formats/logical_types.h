@@ -19,6 +19,9 @@ struct TemporalEncoding;
 // `name` is an Avro logicalType or the name of a Connect schema. Returns nullptr if it is no time.
 const TemporalEncoding* find_temporal_encoding(std::string_view name);
 Value convert_temporal(const TemporalEncoding& encoding, const Value& value);
+// Gives `temporal` the digits of `nanoseconds` below a millisecond, if the ValuePrecision is
+// kExact.
+Value add_extra_nanoseconds(const Value& temporal, std::int64_t nanoseconds);
 
 // `bytes` are the unscaled integer in big-endian two's complement.
 Value convert_decimal(std::string_view bytes, std::optional<std::int64_t> scale);

@@ -94,13 +94,6 @@ Value MessageDecoder::decode_key(std::string_view bytes, MessageFormat format,
                 "text, set \"key_format\" to \"text\"",
                 static_cast<int>(bytes[0]));
   }
-  // The byte H is also the length of an Avro string of 36 bytes.
-  if (bytes.size() > 1 &&
-      std::cmp_equal(ByteReader(bytes).read_signed_varint(), bytes.size() - 1)) {
-    throw_error(kUnskippableCode,
-                "the key is both text and an Avro string without a schema registry's prefix; set "
-                "\"key_format\" to \"text\", and for such a string read substring(key, 1)");
-  }
   return key;
 }
 

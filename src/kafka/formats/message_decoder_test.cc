@@ -35,31 +35,15 @@ TEST_F(MessageMapperTest, RefusesBinaryKeys) {
   }
 }
 
-TEST_F(MessageMapperTest, KeyThatIsAlsoAnAvroStringNeedsItsFormat) {
-  const std::string id = "c4ca4238-a0b9-2382-0dcc-509a6f75849b";
-  const std::string avro_key = "H" + id;
+TEST_F(MessageMapperTest, KeysAndTimesAreReadByTheirRuleAlone) {
+  // F is also the length of an Avro string of 35 bytes.
+  const std::string id = "F4CA4238-A0B9-2382-0DCC-509A6F75849B";
   EXPECT_EQ(evaluate_text("key", {id}), quote_text(id));
-  EXPECT_THAT(evaluate_text("key", {avro_key}), HasSubstr("both text and an Avro string"));
-  options_.key_format = MessageFormat::kText;
-  EXPECT_EQ(evaluate_text("substring(key, 1)", {avro_key}), quote_text(id));
-}
-
-TEST_F(MessageMapperTest, DigitsOfADateAndTimeAreNoMilliseconds) {
-  for (const char* number : {"202701060930", "270106093000"}) {
-    for (const char* expression :
-         {"datetime({epochMillis: value})", "datetime.fromEpochMillis(value)"}) {
-      EXPECT_THAT(evaluate_text(fmt::format("toString({})", expression), {{}, number}),
-                  HasSubstr("digits of a date and time"));
-    }
-    EXPECT_THAT(map_message(R"({"op":"upsert_edge","type":"PAID","id":"'p'","props":{"at":"value"},
-        "from":{"label":"Card","id":"'c'"},"to":{"label":"Merchant","id":1}})",
-                            {{}, number}),
-                HasSubstr("digits of a date and time"));
+  for (const char* expression :
+       {"datetime({epochMillis: value})", "datetime.fromEpochMillis(value)"}) {
+    EXPECT_EQ(evaluate_text(fmt::format("toString({})", expression), {{}, "202701060930"}),
+              R"("1976-06-04T01:51:00.930Z")");
   }
-  EXPECT_THAT(evaluate_text("toString(datetime({epochMillis: value}))", {{}, "202799060930"}),
-              StartsWith(R"("1976-)"));
-  EXPECT_THAT(evaluate_text("toString(datetime({epochSeconds: value}))", {{}, "202701060"}),
-              StartsWith(R"("1976-)"));
 }
 
 TEST_F(MessageMapperTest, DeclaredFormatsAreExact) {
@@ -87,8 +71,8 @@ TEST_F(MessageMapperTest, ConnectSchemaGivesLogicalTypesTheirMeaning) {
            {"org.apache.kafka.connect.data.Date", "-1", "1969-12-31T00:00Z"},
            {"org.apache.kafka.connect.data.Timestamp", "1772360100250", "2026-03-01T10:15:00.250Z"},
            {"io.debezium.time.Timestamp", "1772360100250", "2026-03-01T10:15:00.250Z"},
-           {"io.debezium.time.MicroTimestamp", "1772360100250999", "2026-03-01T10:15:00.250Z"},
-           {"io.debezium.time.NanoTimestamp", "-1", "1969-12-31T23:59:59.999Z"},
+           {"io.debezium.time.MicroTimestamp", "1772360100250999", "2026-03-01T10:15:00.250999Z"},
+           {"io.debezium.time.NanoTimestamp", "-1", "1969-12-31T23:59:59.999999999Z"},
            {"io.debezium.time.MicroTime", "3601000000", "01:00:01"},
            {kDecimal, R"("MpY=")", "129.5"},
            {kDecimal, R"("/w==")", "-0.01"},
@@ -162,6 +146,86 @@ TEST_F(MessageMapperTest, DecimalInAJsonNumberIsExactOrRefused) {
   EXPECT_EQ(evaluate_text("toString(value.payload[0])", message), R"("4711")");
   EXPECT_THAT(evaluate_text("toString(toInteger(value.payload[1]))", message),
               HasSubstr("over 15 digits"));
+}
+
+std::string make_delete_entry(std::string_view label, std::string_view id_expression) {
+  return fmt::format(R"({{"op":"delete_node","label":"{}","id":"{}"}})", label, id_expression);
+}
+
+TEST_F(MessageMapperTest, IntegerBeyond64BitsIsNoIntId) {
+  options_.value_format = MessageFormat::kJson;
+  const std::string message = make_decimal_message({__int128{1} << 63}, 0);
+  for (const char* expression : {"value.payload[0]", "toInteger(value.payload[0])"})
+    EXPECT_THAT(map_message(make_delete_entry("Account", expression), {.value = message}),
+                HasSubstr("exceeds 64 bits"));
+}
+
+TEST_F(MessageMapperTest, LegacyIdsOfDecimalsAreThoseOfTheirFloats) {
+  options_ = {.value_format = MessageFormat::kJson, .value_rules = {.has_legacy_ids = true}};
+  constexpr __int128 kOne = 100;
+  const std::string message =
+      make_decimal_message({4711 * kOne, 1999, 4'111'111'111'111'111 * kOne,
+                            1'000'000'000'000'000'000 * kOne, 1'234'567'890'123'456'781 * kOne},
+                           2);
+  const auto map_id = [&](std::string_view label, std::string_view expression) {
+    return map_message(
+        make_delete_entry(label, fmt::format("[d IN [value.payload] | {}][0]", expression)),
+        {.value = message});
+  };
+  for (const auto& [expression, expected] : std::vector<std::array<const char*, 2>>{
+           {"toString(d[0])", "4711.0"},
+           {"'c-' + d[0]", "c-4711.0"},
+           {"toString(toInteger(d[1] * 100))", "1998"},
+           {"toString(d[2])", "4.111111111111111E15"},
+           {"toString(d[3])", "1.0E18"},
+           {"toString(toFloat(d[4]))", "1.2345678901234568E18"}}) {
+    EXPECT_THAT(map_id("Card", expression), HasSubstr(quote_text(expected))) << expression;
+  }
+  EXPECT_THAT(map_id("Card", "toString(d[4])"), HasSubstr("rounded decimal"));
+  EXPECT_THAT(map_id("Account", "toInteger(d[4])"), HasSubstr("rounded decimal"));
+  // Release 0.3.0 refused these, and so stored no id.
+  EXPECT_THAT(map_id("Account", "d[0]"), HasSubstr(R"("id":4711})"));
+  EXPECT_THAT(map_id("Account", "d[4]"), HasSubstr(R"("id":1234567890123456781})"));
+
+  EXPECT_EQ(test_condition("toString(value.payload[0]) = '4711.0'", {.value = message}), "matched");
+  EXPECT_EQ(evaluate_text("toString(value.payload[0])", {.value = message}), R"("4711.0")");
+  EXPECT_EQ(evaluate_text("toString(value.payload[4])", {.value = message}),
+            R"("1234567890123456781")");
+  EXPECT_THAT(map_message(R"j({"op":"upsert_edge","type":"PAID","id":"'p'",
+      "props":{"at":1772360100250,"amount":"toInteger(value.payload[1] * 100)"},
+      "from":{"label":"Card","id":"'c'"},"to":{"label":"Merchant","id":1}})j",
+                          {.value = message}),
+              HasSubstr(R"("amount":1999)"));
+}
+
+TEST_F(MessageMapperTest, TimestampKeepsAllItsDigitsAsText) {
+  options_.value_format = MessageFormat::kJson;
+  const SourceMessage message{
+      .value =
+          R"({"schema": {"name": "io.debezium.time.MicroTimestamp"}, "payload": 1772360100000800})"};
+  const auto map_id = [&](std::string_view expression) {
+    return map_message(make_delete_entry("Card", expression), message);
+  };
+  for (const char* expression :
+       {"value.payload", "toString(value.payload)", "'' + toString(coalesce(null, value.payload))"})
+    EXPECT_THAT(map_id(expression), HasSubstr(R"("2026-03-01T10:15:00.000800Z")")) << expression;
+  EXPECT_THAT(map_id("toString(value.payload.nanosecond)"), HasSubstr(R"("800000")"));
+  EXPECT_THAT(map_id("toString(date(value.payload))"), HasSubstr(R"("2026-03-01")"));
+  // The last is the text of Debezium's ZonedTimestamp.
+  for (const char* expression :
+       {"value.payload", "toString(value.payload)", "'2026-03-01T11:15:00.000800+01:00'"}) {
+    EXPECT_THAT(
+        map_message(
+            fmt::format(
+                R"({{"op":"upsert_node","label":"Account","id":1,"props":{{"flagged_at":"{}"}}}})",
+                expression),
+            message),
+        HasSubstr(R"("flagged_at":"2026-03-01T1)"))
+        << expression;
+  }
+  options_.value_rules.has_legacy_ids = true;
+  EXPECT_THAT(map_id("value.payload"), HasSubstr(R"("2026-03-01T10:15:00.000Z")"));
+  EXPECT_THAT(map_id("toString(value.payload)"), HasSubstr(R"("2026-03-01T10:15Z")"));
 }
 
 }  // namespace

@@ -14,11 +14,21 @@ constexpr bool needs_registry(MessageFormat format) { return format >= MessageFo
 
 class SchemaRegistry;
 
+// How a source's values are read. The rules belong to the source's name, so a PUT that omits one
+// keeps it. Stored under their own key, from cluster version 5 on.
+struct ValueRules {
+  std::optional<bool> has_legacy_ids;  // Values become ids and text as in release 0.3.0.
+  std::optional<bool> is_debezium;     // If absent, whether the mapping reads Debezium's envelope.
+
+  bool operator==(const ValueRules&) const = default;
+};
+
 // What a mapping depends on besides its entries.
 struct MappingOptions {
   MessageFormat key_format = MessageFormat::kUndeclared;
   MessageFormat value_format = MessageFormat::kUndeclared;
   bool is_legacy = false;  // The entries need migrate_mapping.
+  ValueRules value_rules;
   // Has the schema of each message that is mapped, and outlives the mapper.
   const SchemaRegistry* registry = nullptr;
 };

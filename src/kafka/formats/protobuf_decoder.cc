@@ -4,6 +4,7 @@
 #include <google/protobuf/wire_format_lite.h>
 
 #include "cypher/value/datetime.h"
+#include "cypher/value/decimal.h"
 #include "kafka/formats/logical_types.h"
 #include "kafka/formats/protobuf_schema.h"
 #include "kafka/formats/schema_decoder.h"
@@ -101,7 +102,8 @@ Value convert_time_of_day(const KnownTypeReader& reader) {
       throw_error(kInvalid, "a google.type.TimeOfDay must have 0 to {} {}", radix - 1, name);
     nanoseconds = nanoseconds * radix + number;
   }
-  return make_local_temporal(ValueType::kLocalTime, nanoseconds / 1'000'000);
+  return add_extra_nanoseconds(make_local_temporal(ValueType::kLocalTime, nanoseconds / 1'000'000),
+                               nanoseconds);
 }
 
 // Returns nullopt unless `message` stands for one time or decimal.
@@ -109,13 +111,19 @@ std::optional<Value> convert_known_type(const protobuf::Message& message) {
   const protobuf::Descriptor& type = *message.GetDescriptor();
   const KnownTypeReader reader(message);
   if (type.full_name() == "google.protobuf.Timestamp") {
-    return make_checked_datetime(__int128{reader.get_int64("seconds")} * 1000 +
-                                 divide_rounding_down(reader.get_int32("nanos"), 1'000'000));
+    const std::int64_t nanoseconds = reader.get_int32("nanos");
+    return add_extra_nanoseconds(
+        make_checked_datetime(__int128{reader.get_int64("seconds")} * 1000 +
+                              divide_rounding_down(nanoseconds, 1'000'000)),
+        nanoseconds);
   }
   if (type.full_name() == "google.type.Date") return convert_date(reader);
-  if (type.full_name() == "google.type.TimeOfDay") return convert_time_of_day(reader);
+  // Release 0.3.0 read a TimeOfDay and a VariableScaleDecimal as maps.
+  if (type.full_name() == "google.type.TimeOfDay" && has_exact_precision())
+    return convert_time_of_day(reader);
   // Kafka Connect's converter nests Debezium's type in its user, without its namespace.
-  if (type.full_name() == "confluent.type.Decimal" || type.name() == "VariableScaleDecimal") {
+  if (type.full_name() == "confluent.type.Decimal" ||
+      (type.name() == "VariableScaleDecimal" && has_exact_precision())) {
     const std::string bytes = reader.get_bytes("value");
     return convert_decimal(bytes.empty() ? std::string(1, '\0') : bytes, reader.get_int32("scale"));
   }
@@ -191,6 +199,9 @@ class MessageReader {
   }
 
   static Value apply_logical_type(const ProtobufFieldTraits& traits, Value value) {
+    // Release 0.3.0 ignored a field's options.
+    if ((traits.temporal_encoding == nullptr && !traits.is_decimal) || !has_exact_precision())
+      return value;
     if (traits.temporal_encoding != nullptr && value.is_int())
       return convert_temporal(*traits.temporal_encoding, value);
     if (traits.is_decimal && value.is_string())

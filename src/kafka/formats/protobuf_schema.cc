@@ -277,7 +277,7 @@ void ProtobufSchema::add_traits(const DescriptorProto& source, const protobuf::D
 RecordTypes ProtobufSchema::list_record_types() const {
   RecordTypes types = references_ ? references_->list_record_types() : RecordTypes();
   for (const auto& [field, traits] : traits_)
-    types[field->containing_type()->full_name()].insert(field->name());
+    types[field->containing_type()->full_name()][field->name()] = {std::to_string(field->number())};
   return types;
 }
 

@@ -2,18 +2,18 @@
 
 #include <absl/strings/match.h>
 
-#include "base/compact_time.h"
 #include "base/text.h"
 #include "cypher/binder/query_binder.h"
 #include "cypher/functions/conversion.h"
 #include "cypher/functions/function_tables.h"
 #include "kafka/formats/debezium_placeholder.h"
-#include "kafka/formats/source_message.h"
 
 namespace epochgraph {
 namespace {
 
 constexpr ErrorCode kFailed = ErrorCode::kEvaluationError;
+
+thread_local bool checks_placeholders = false;
 
 // What a path gives if a field is absent: an error, null, or false instead of true.
 enum class PathMode : std::uint8_t { kRequired, kOptional, kPresence };
@@ -46,10 +46,10 @@ enum PathArgument : std::uint8_t { kRoot, kRootName, kFirstKey };
 }
 
 void refuse_placeholder(const Value& value) {
-  if (is_unchanged_value_placeholder(value)) {
+  if (checks_placeholders && is_unchanged_value_placeholder(value)) {
     throw_error(kUnchangedValueCode,
                 "the field has Debezium's placeholder of an unchanged value, which only a property "
-                "may read");
+                "may read; if Debezium does not write the topic, set \"debezium\" to false");
   }
 }
 
@@ -139,7 +139,7 @@ Value check_temporal_source(FunctionArguments arguments, const FunctionContext&)
     }
     const Value number = convert_whole_float(value);
     if (!kChecksTimeUnit || !number.is_int()) continue;
-    if (absl::EqualsIgnoreCase(key, "epochMillis")) check_milliseconds(number.get_int());
+    if (absl::EqualsIgnoreCase(key, "epochMillis")) check_time_unit(number.get_int());
     // The constructor refuses the numbers that the clamp changes.
     if (absl::EqualsIgnoreCase(key, "epochSeconds"))
       check_time_unit(std::clamp(number.get_int(), kMinTimestampMs, kMaxTimestampMs) * 1000);
@@ -147,9 +147,8 @@ Value check_temporal_source(FunctionArguments arguments, const FunctionContext&)
   return arguments[0];
 }
 
-template <void (*kCheck)(TimestampMs)>
 Value check_datetime_unit(FunctionArguments arguments, const FunctionContext&) {
-  if (arguments[0].is_datetime()) kCheck(arguments[0].get_datetime());
+  if (arguments[0].is_datetime()) check_time_unit(arguments[0].get_datetime());
   return arguments[0];
 }
 
@@ -285,10 +284,8 @@ struct CheckInserter {
   void check_call(Expression& call) const {
     if (const FunctionDefinition* conversion = find_strict_conversion(call.function->name)) {
       call.function = conversion;
-    } else if (call.function->name == "datetime.fromEpochMillis") {
-      if (checks_time_units) wrap_in_call<check_datetime_unit<check_milliseconds>>(call);
     } else if (call.function->name.starts_with("datetime.fromEpoch")) {
-      if (checks_time_units) wrap_in_call<check_datetime_unit<check_time_unit>>(call);
+      if (checks_time_units) wrap_in_call<check_datetime_unit>(call);
     } else if (call.function->result_type.is_subset_of(kTemporalType) &&
                call.operands.size() == 1 &&
                call.operands[0].type.types.intersects(ValueType::kMap)) {
@@ -318,6 +315,8 @@ struct CheckInserter {
 };
 
 }  // namespace
+
+void set_placeholder_checks(bool is_enabled) { checks_placeholders = is_enabled; }
 
 std::span<const FunctionDefinition> list_mapping_functions() {
   static const auto kDefinitions =
@@ -355,15 +354,6 @@ void check_time_unit(TimestampMs timestamp) {
                 "as in datetime('1970-01-01T00:00Z') + duration({{days: value.date}})",
                 format_timestamp(timestamp));
   }
-}
-
-void check_milliseconds(std::int64_t number) {
-  check_time_unit(number);
-  if (!is_compact_time(number)) return;
-  throw_error(kUnskippableCode,
-              "the number {} is both milliseconds and the digits of a date and time; state the "
-              "unit, as in datetime('1970-01-01T00:00Z') + duration({{milliseconds: value.born}})",
-              number);
 }
 
 }  // namespace epochgraph

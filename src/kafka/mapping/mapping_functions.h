@@ -27,6 +27,9 @@ inline constexpr std::string_view kUncheckedFunction = "unchecked";
 // The code of the error of reading a field that has Debezium's placeholder.
 inline constexpr ErrorCode kUnchangedValueCode = ErrorCode::kNotFound;
 
+// Whether this thread's later reads of fields fail with that code.
+void set_placeholder_checks(bool is_enabled);
+
 // The three functions above, for the binder. add_runtime_checks replaces their calls.
 std::span<const FunctionDefinition> list_mapping_functions();
 
@@ -39,7 +42,5 @@ void add_runtime_checks(Expression& expression, bool checks_time_units);
 
 // Fails for the timestamps that a number in another unit gives.
 void check_time_unit(TimestampMs timestamp);
-// For a number that is taken as milliseconds. Also fails if its digits spell a date and time.
-void check_milliseconds(std::int64_t number);
 
 }  // namespace epochgraph

@@ -14,10 +14,17 @@ constexpr std::size_t kMaxRequestBytes = std::size_t{4} << 20;
 constexpr std::size_t kMaxResponseBytes = std::size_t{32} << 20;
 constexpr std::size_t kMaxMessageCount = 1000;
 
-enum RequestField : std::uint8_t { kMapping, kMessages, kKeyFormat, kValueFormat };
-using RequestFields = JsonFields<4>;
-constexpr RequestFields::Names kRequestFieldNames = {"mapping", "messages", "key_format",
-                                                     "value_format"};
+enum RequestField : std::uint8_t {
+  kMapping,
+  kMessages,
+  kKeyFormat,
+  kValueFormat,
+  kLegacyIds,
+  kDebezium
+};
+using RequestFields = JsonFields<6>;
+constexpr RequestFields::Names kRequestFieldNames = {"mapping",      "messages",   "key_format",
+                                                     "value_format", "legacy_ids", "debezium"};
 enum MessageField : std::uint8_t { kKey, kValue, kTimestamp, kHeaders };
 using MessageFields = JsonFields<4>;
 constexpr MessageFields::Names kMessageFieldNames = {"key", "value", "timestamp", "headers"};
@@ -91,7 +98,13 @@ Result<std::string> preview_mapping(std::string_view request_json, std::string_v
     const bool is_stored = !fields.has_field(kMapping) && !stored_mapping.empty();
     const std::string mapping =
         is_stored ? std::string(stored_mapping) : simdjson::minify(fields.get_field(kMapping));
-    MappingOptions options = is_stored ? stored_options : MappingOptions();
+    MappingOptions options =
+        is_stored ? stored_options : MappingOptions{.value_rules = stored_options.value_rules};
+    if (fields.has_field(kLegacyIds))
+      options.value_rules.has_legacy_ids =
+          fields.get_typed_field<bool>(kLegacyIds, "true or false");
+    if (fields.has_field(kDebezium))
+      options.value_rules.is_debezium = fields.get_typed_field<bool>(kDebezium, "true or false");
     if (fields.has_field(kKeyFormat))
       options.key_format = parse_message_format("key_format", fields.get_string(kKeyFormat));
     if (fields.has_field(kValueFormat))

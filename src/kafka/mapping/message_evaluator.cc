@@ -79,6 +79,8 @@ MappingExpression MessageEvaluator::compile_text(std::string_view text, TypeSet 
   }
   select_fields(bound.expression);
   collect_field_names(bound.expression, false);
+  is_debezium_ = options_.value_rules.is_debezium.value_or(
+      field_names_.all_names.contains("before") || field_names_.all_names.contains("after"));
   MappingExpression compiled{compile_bound_expression(bound, checks_time_units),
                              find_value_path(bound.expression),
                              is_call_of(bound.expression, kOptionalFunction)};
@@ -203,6 +205,7 @@ Value MessageEvaluator::evaluate_expression(const MappingExpression& expression)
 
 Value MessageEvaluator::evaluate_plan(const PlanExpression& expression) {
   const ValueLimitScope limit_scope(kValueLimits);
+  set_placeholder_checks(is_debezium_);
   try {
     return evaluator_.evaluate_root(expression);
   } catch (const ErrorException& exception) {

@@ -51,6 +51,7 @@ class MessageEvaluator : private SubqueryResolver {
 
   MappingOptions options_;
   MappedFieldNames field_names_;
+  bool is_debezium_ = false;
   std::vector<Discriminator> discriminators_;
   QuerySettings settings_;
   QueryPlan empty_plan_;

@@ -3,6 +3,7 @@
 #include <cmath>
 
 #include "cypher/functions/conversion.h"
+#include "cypher/value/comparison.h"
 #include "cypher/value/decimal.h"
 #include "cypher/value/value_json.h"
 #include "kafka/mapping/mapping_migration.h"
@@ -265,7 +266,8 @@ class EntryCompiler {
 }  // namespace
 
 MessageMapper::MessageMapper(CatalogPtr catalog, const MappingOptions& options)
-    : evaluator_(std::make_unique<MessageEvaluator>(std::move(catalog), options)) {}
+    : evaluator_(std::make_unique<MessageEvaluator>(std::move(catalog), options)),
+      has_legacy_ids_(options.value_rules.has_legacy_ids == true) {}
 
 MessageMapper::~MessageMapper() = default;
 
@@ -321,15 +323,41 @@ const MappedFieldNames& MessageMapper::get_field_names() const {
   return evaluator_->get_field_names();
 }
 
+Value MessageMapper::evaluate_legacy_value(const MappedField& field) {
+  const auto evaluate_with = [&](ValuePrecision precision) {
+    const PrecisionScope scope(precision);
+    return evaluator_->evaluate_expression(field.value.compiled);
+  };
+  const bool is_id = field.get_id != nullptr;
+  Value value =
+      evaluate_with(is_id || field.type == ScalarType::kString ? ValuePrecision::kLegacy
+                                                               : ValuePrecision::kLegacyText);
+  if (is_id && has_ambiguous_decimals() &&
+      compare_for_ordering(value, evaluate_with(ValuePrecision::kRounded)) != 0) {
+    throw_error(kUnskippableCode,
+                "release 0.3.0 made this id from a rounded decimal, which can merge two elements; "
+                "set \"legacy_ids\" to false for exact ids, or apply toFloat() to the decimal for "
+                "the stored ones");
+  }
+  return value;
+}
+
 std::optional<Value> MessageMapper::evaluate_field(const MappedField& field) {
   try {
     if (!test_condition(field.condition)) return std::nullopt;
     return prefix_errors(field.value.description, [&] {
-      Value value = evaluator_->evaluate_expression(field.value.compiled);
+      Value value = has_legacy_ids_ ? evaluate_legacy_value(field)
+                                    : evaluator_->evaluate_expression(field.value.compiled);
       if (value.is_null() && field.property_key.empty()) throw_error(kInvalid, "the id is null");
-      if (field.type == ScalarType::kInt && is_decimal(value) && get_decimal(value).scale <= 0)
-        value = convert_to_integer(value);
-      if (field.checks_time_unit && value.is_int()) check_milliseconds(value.get_int());
+      if (field.type == ScalarType::kInt && value.is_float()) {
+        const PrecisionScope scope(
+            ValuePrecision::kExact);  // Release 0.3.0 refused any float here.
+        if (is_decimal(value) && get_decimal(value).scale <= 0) value = convert_to_integer(value);
+      }
+      if (field.type == ScalarType::kString && value.is_temporal() &&
+          value.get_extra_nanoseconds() != 0)
+        value = convert_to_string(value);
+      if (field.checks_time_unit && value.is_int()) check_time_unit(value.get_int());
       return value;
     });
   } catch (const ErrorException& exception) {
@@ -358,6 +386,7 @@ bool MessageMapper::fill_record(const MappingEntry& entry, Record& record) {
 Result<EventBatch> MessageMapper::map_message(const SourceMessage& message, const Schema& schema,
                                               JsonWriter* event_writer) {
   return catch_error([&] {
+    const PrecisionScope scope(has_legacy_ids_ ? ValuePrecision::kLegacy : ValuePrecision::kExact);
     evaluator_->load_message(message);
     EventBatch batch;
     std::size_t remaining_bytes = kMaxEventBytes;

@@ -50,6 +50,8 @@ class MessageMapper {
   bool test_condition(const std::optional<MappedExpression>& condition);
   // For a message that matches no entry. Fails if a migrated condition needs a field that it lacks.
   void check_condition_fields();
+  // Gives the id that release 0.3.0 stored, or fails with kUnskippableCode if that was rounded.
+  Value evaluate_legacy_value(const MappedField& field);
   // Returns nothing for a property that the message leaves unchanged.
   std::optional<Value> evaluate_field(const MappedField& field);
   // Evaluates the fields into `values_`, and sets them in `record`, which is a copy of the entry's.
@@ -57,6 +59,7 @@ class MessageMapper {
   bool fill_record(const MappingEntry& entry, Record& record);
 
   std::unique_ptr<MessageEvaluator> evaluator_;
+  bool has_legacy_ids_;
   std::vector<MappingEntry> entries_;
   std::vector<std::size_t> matched_entries_;
   std::vector<std::optional<Value>> values_;  // Of the current entry's first fields.

@@ -38,9 +38,11 @@ enum Field : std::uint8_t {
   kNodeDeletes,
   kKeyFormat,
   kValueFormat,
-  kSchemaRegistry
+  kSchemaRegistry,
+  kLegacyIds,
+  kDebezium
 };
-using DefinitionFields = JsonFields<16>;
+using DefinitionFields = JsonFields<18>;
 constexpr DefinitionFields::Names kFieldNames = {"brokers",
                                                  "topic",
                                                  "start",
@@ -56,7 +58,9 @@ constexpr DefinitionFields::Names kFieldNames = {"brokers",
                                                  "node_deletes",
                                                  "key_format",
                                                  "value_format",
-                                                 "schema_registry"};
+                                                 "schema_registry",
+                                                 "legacy_ids",
+                                                 "debezium"};
 
 // The error does not repeat `text`, since a broker list may have been given a password.
 Status validate_characters(std::string_view description, std::string_view text,
@@ -281,6 +285,11 @@ SourceDefinition parse_fields(const DefinitionFields& fields) {
   if (definition.value_format > MessageFormat::kJson && definition.mapping.empty())
     throw_error(kInvalid, R"("value_format": "{}" needs a "mapping")",
                 get_format_name(definition.value_format));
+  if (fields.has_field(kLegacyIds))
+    definition.value_rules.has_legacy_ids =
+        fields.get_typed_field<bool>(kLegacyIds, "true or false");
+  if (fields.has_field(kDebezium))
+    definition.value_rules.is_debezium = fields.get_typed_field<bool>(kDebezium, "true or false");
   if (fields.has_field(kSchemaRegistry))
     parse_registry(fields.get_field(kSchemaRegistry), definition);
   if ((needs_registry(definition.key_format) || needs_registry(definition.value_format)) &&
@@ -344,6 +353,10 @@ void write_definition_fields(JsonWriter& writer, const SourceDefinition& definit
   if (definition.value_format != MessageFormat::kUndeclared)
     writer.write_key("value_format").write_string(get_format_name(definition.value_format));
   if (!definition.registry_url.empty()) write_registry(writer, definition);
+  if (const ValueRules& rules = definition.value_rules; !definition.mapping.empty()) {
+    if (rules.has_legacy_ids == true) writer.write_key("legacy_ids").write_bool(true);
+    if (rules.is_debezium) writer.write_key("debezium").write_bool(*rules.is_debezium);
+  }
   writer.write_key("mapping");
   definition.mapping.empty() ? writer.write_null() : writer.write_raw(definition.mapping);
   writer.write_key("properties").begin_object();

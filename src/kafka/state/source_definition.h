@@ -70,9 +70,12 @@ struct SourceDefinition {
   std::string registry_url;
   std::string registry_ca_path;
   std::optional<TimestampMs> start_time;  // With kOffsets. A PUT resolves it to `start_offsets`.
+  ValueRules value_rules;                 // The last field. It is not in the definition's record.
 
   RegistryAccess get_registry_access() const;
-  MappingOptions get_mapping_options() const { return {key_format, value_format, is_legacy}; }
+  MappingOptions get_mapping_options() const {
+    return {key_format, value_format, is_legacy, value_rules};
+  }
   bool operator==(const SourceDefinition&) const = default;
 };
 

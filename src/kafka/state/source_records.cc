@@ -12,6 +12,8 @@ namespace {
 
 constexpr char kSecondDefinitionVersion = 2;
 constexpr char kDefinitionVersion = 3;
+// The encoding of ValueRules(), which ends that of a SourceDefinition but not its record.
+constexpr std::string_view kAbsentValueRules("\0\0", 2);
 
 struct DefinitionVersion1 {
   std::string brokers;
@@ -47,6 +49,10 @@ Status read_record(const EpochTimeline& timeline, const std::string& key, Record
   RETURN_IF_ERROR(decoded);
   record = *std::move(decoded);
   return {};
+}
+
+std::string make_value_rules_key(std::string_view name) {
+  return fmt::format("source/value-rules/{}", name);
 }
 
 using Anchors = std::vector<std::optional<PartitionAnchor>>;
@@ -100,7 +106,11 @@ std::string make_stream_name(std::string_view name, std::size_t partition) {
 }
 
 std::string encode_definition(const SourceDefinition& definition) {
-  if (!definition.is_legacy) return kDefinitionVersion + encode_to_string(definition);
+  if (!definition.is_legacy) {
+    std::string bytes = kDefinitionVersion + encode_to_string(definition);
+    bytes.resize(bytes.size() - encode_to_string(definition.value_rules).size());
+    return bytes;
+  }
   return kSecondDefinitionVersion +
          encode_to_string(
              DefinitionVersion2{.base = {.brokers = definition.brokers,
@@ -119,7 +129,8 @@ std::string encode_definition(const SourceDefinition& definition) {
 
 Result<SourceDefinition> decode_definition(std::string_view bytes) {
   if (bytes.starts_with(kDefinitionVersion))
-    return decode_from_string<SourceDefinition>(bytes.substr(1));
+    return decode_from_string<SourceDefinition>(
+        std::string(bytes.substr(1)).append(kAbsentValueRules));
   const Result<DefinitionVersion2> old = decode_legacy_definition(bytes);
   RETURN_IF_ERROR(old);
   return SourceDefinition{.brokers = old->base.brokers,
@@ -167,6 +178,9 @@ Result<SourceState> read_source(const EpochTimeline& timeline, const std::string
   Result<SourceDefinition> definition =
       decode_definition(timeline.get_metadata().find_value(make_definition_key(name)).value_or(""));
   RETURN_IF_ERROR(definition);
+  const Result<ValueRules> value_rules = read_value_rules(timeline, name);
+  RETURN_IF_ERROR(value_rules);
+  definition->value_rules = *value_rules;
   SourceState source{name, *std::move(definition)};
   RETURN_IF_ERROR(read_record(timeline, make_lease_key(name), source.lease));
   RETURN_IF_ERROR(read_record(timeline, make_progress_key(name), source.progress));
@@ -182,6 +196,30 @@ Result<SourceState> read_source(const EpochTimeline& timeline, const std::string
 Result<TopicBinding> read_binding(const EpochTimeline& timeline, std::string_view name) {
   const auto bytes = timeline.get_metadata().find_value(make_binding_key(name));
   return bytes ? decode_source_record<TopicBinding>(*bytes) : TopicBinding();
+}
+
+Result<ValueRules> read_value_rules(const EpochTimeline& timeline, std::string_view name) {
+  const auto bytes = timeline.get_metadata().find_value(make_value_rules_key(name));
+  return bytes ? decode_source_record<ValueRules>(*bytes) : ValueRules{true, true};
+}
+
+Result<std::vector<MetadataUpdate>> make_value_rule_updates(const EpochTimeline& timeline,
+                                                            std::string_view name,
+                                                            const ValueRules& requested,
+                                                            bool is_new_name) {
+  const ClusterVersion version = timeline.get_newest_catalog()->cluster_version;
+  if (version < kFifthClusterVersion) {
+    if (requested == ValueRules()) return std::vector<MetadataUpdate>();
+    return make_error(
+        ErrorCode::kInvalidRequest,
+        R"("legacy_ids" and "debezium" need cluster version {}, but the cluster has version {})",
+        kFifthClusterVersion, version);
+  }
+  Result<ValueRules> rules = is_new_name ? ValueRules() : read_value_rules(timeline, name);
+  RETURN_IF_ERROR(rules);
+  if (requested.has_legacy_ids) rules->has_legacy_ids = requested.has_legacy_ids;
+  if (requested.is_debezium) rules->is_debezium = requested.is_debezium;
+  return std::vector<MetadataUpdate>{{make_value_rules_key(name), encode_source_record(*rules)}};
 }
 
 Result<std::vector<PartitionCursor>> read_cursors(const EpochTimeline& timeline,

@@ -92,6 +92,14 @@ std::vector<std::string> list_source_names(const EpochTimeline& timeline);
 Result<SourceState> read_source(const EpochTimeline& timeline, const std::string& name);
 // Also of a deleted source. Empty if there is none.
 Result<TopicBinding> read_binding(const EpochTimeline& timeline, std::string_view name);
+// Also of a deleted source. A name without a record has the rules of release 0.3.0.
+Result<ValueRules> read_value_rules(const EpochTimeline& timeline, std::string_view name);
+// Stores the rules that `requested` has, and keeps the name's others. Fails with kInvalidRequest if
+// it has any below cluster version 5, where the result is empty.
+Result<std::vector<MetadataUpdate>> make_value_rule_updates(const EpochTimeline& timeline,
+                                                            std::string_view name,
+                                                            const ValueRules& requested,
+                                                            bool is_new_name);
 Result<std::vector<PartitionCursor>> read_cursors(const EpochTimeline& timeline,
                                                   std::string_view name);
 // The source's anchors as text, for the field `anchors` of a backup's definition.

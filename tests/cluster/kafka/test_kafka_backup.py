@@ -139,3 +139,12 @@ def test_many_large_definitions_fit_the_limits_of_their_cluster(
     run_command("restore", "--url", target.get_url(), "--from", tmp_path / "backup")
     for name in names:
         Source(target.create_client(), name, kafka.brokers).wait_for_state("halted", "restored")
+
+
+def test_restored_source_keeps_its_value_rules(source: Source, restore_source: Restorer) -> None:
+    mapping = [upsert_node(("Person", "value.id"))]
+    source.put_definition(mapping=mapping, debezium=False)
+    restore_source(source)
+    source.put_definition(mapping=mapping)
+    status = source.get_status()
+    assert status["debezium"] is False and "legacy_ids" not in status

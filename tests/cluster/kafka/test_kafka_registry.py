@@ -3,13 +3,16 @@
 import base64
 import http.server
 import json
+import subprocess
 import threading
+from pathlib import Path
 from typing import Iterator
 
 import pytest
 
 from cluster.kafka.test_kafka import kafka  # noqa: F401
 from harness.client import wait_until
+from harness.cluster import BINARY
 from harness.events import upsert_node
 from harness.kafka_source import Source, fetch_person_ids, wait_until_fresh
 from harness.model import SCHEMA
@@ -38,8 +41,9 @@ class RegistryHandler(http.server.BaseHTTPRequestHandler):
 
 
 @pytest.fixture
-def registry() -> Iterator[http.server.HTTPServer]:
-    with http.server.ThreadingHTTPServer(("127.0.0.1", 0), RegistryHandler) as server:
+def registry(request: pytest.FixtureRequest) -> Iterator[http.server.HTTPServer]:
+    host = getattr(request, "param", "127.0.0.1")
+    with http.server.ThreadingHTTPServer((host, 0), RegistryHandler) as server:
         server.is_available, server.schema_ids = True, {1, 2}
         server.responses = {}
         threading.Thread(target=server.serve_forever).start()
@@ -98,7 +102,8 @@ def test_registry_faults_lose_no_message(start_cluster, kafka, registry):  # noq
 
 def test_fault_of_a_schema_is_never_skipped(start_cluster, kafka, registry) -> None:  # noqa: F811
     for version, name in enumerate(["person", "customer"], 1):
-        record = {"type": "record", "name": "R", "fields": [{"name": name, "type": "long"}]}
+        field = {"name": name, "type": "long", "aliases": ["person"]}
+        record = {"type": "record", "name": "R", "fields": [field]}
         schema = {"schema": json.dumps(record)}
         registry.responses |= {
             f"/schemas/ids/{version}": schema,
@@ -123,8 +128,35 @@ def test_fault_of_a_schema_is_never_skipped(start_cluster, kafka, registry) -> N
         )
 
     put_mapping("optional(value.person)")
-    assert source.wait_for_state("halted", 'lost the field "person"')["halt"]["offset"] == 1
+    assert source.wait_for_state("halted", 'renamed the field "person"')["halt"]["offset"] == 1
     put_mapping("coalesce(optional(value.person), optional(value.customer))")
     assert source.wait_for_state("halted", '"x.Undefined" is not defined')["halt"]["offset"] == 2
     source.skip_message(0, 2)
     wait_until(lambda: fetch_person_ids(client) == [1, 2, 4], "all readable messages")
+
+
+@pytest.mark.parametrize("registry", ["127.0.0.3"], indirect=True)
+def test_source_tries_each_address(
+    start_cluster, kafka, registry, tmp_path: Path  # noqa: F811
+) -> None:
+    # The registry listens only on the second address. Only the nodes see this hosts file.
+    hosts_path = tmp_path / "hosts"
+    hosts_path.write_text("127.0.0.1 localhost\n127.0.0.2 registry.test\n127.0.0.3 registry.test\n")
+    script = 'mount --bind "$0" /etc/hosts && exec "$@"'
+    prefix = ["unshare", "--mount", "sh", "-c", script, hosts_path]
+    if subprocess.run([*prefix, "true"], capture_output=True).returncode != 0:
+        pytest.skip("the test needs a mount namespace")
+    cluster = start_cluster(partitions=1, replicas=1)
+    cluster.stop_nodes()
+    subprocess.run([*prefix, BINARY, "cluster", "start", "--dir", cluster.directory], check=True)
+    client = cluster.create_client()
+    client.put_schema(SCHEMA)
+    kafka.create_topic("people", 1)
+    kafka.produce_messages("people", 0, [encode_message(1, 7)])
+    url = f"http://registry.test:{registry.server_port}"
+    Source(client, "people", kafka.brokers).put_definition(
+        schema_registry={"url": url, "username": "scorer", "password": PASSWORD},
+        value_format="avro",
+        mapping=[upsert_node(("Person", "value"))],
+    )
+    wait_until(lambda: fetch_person_ids(client) == [7], "the message")

@@ -86,8 +86,8 @@ def test_serialized_payments(kafka, registry, client, value_format, key_format):
 def test_renamed_optional_field_halts(kafka, registry, client) -> None:
     client.put_schema(SCHEMA)
     kafka.create_topic("renamed")
-    for name in ("person", "customer"):
-        record = {"type": "record", "name": "R", "fields": [{"name": name, "type": "long"}]}
+    for field in ({"name": "person"}, {"name": "customer", "aliases": ["person"]}):
+        record = {"type": "record", "name": "R", "fields": [{**field, "type": "long"}]}
         schema_id = registry.register_avro_schema("renamed-value", record)
         records = [{"value": f"\0\0\0\0{schema_id:c}\2"}]
         kafka.run_command("produce_records", topic="renamed", records=records, config={})
@@ -96,7 +96,7 @@ def test_renamed_optional_field_halts(kafka, registry, client) -> None:
     source.put_definition(
         value_format="avro", schema_registry={"url": registry.url}, mapping=[entry]
     )
-    assert source.wait_for_state("halted", 'lost the field "person"')["halt"]["offset"] == 1
+    assert source.wait_for_state("halted", 'renamed the field "person"')["halt"]["offset"] == 1
 
 
 def test_start_time(kafka, client):

@@ -52,6 +52,9 @@ void write_source(JsonWriter& writer, const SourceContext& context, const Source
     if (Result<std::string> mapping = migrate_mapping(definition.mapping))
       definition.mapping = *std::move(mapping);
   }
+  // The reply is also a valid definition for a gateway of release 0.3.0.
+  if (gateway.get_timeline().get_newest_catalog()->cluster_version < kFifthClusterVersion)
+    definition.value_rules = {};
   write_definition_fields(writer, definition);
   if (needs_review) writer.write_key("mapping_needs_review").write_bool(true);
   const TopicIdentity& identity = source.binding.identity == TopicIdentity()

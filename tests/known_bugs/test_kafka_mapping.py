@@ -1,0 +1,129 @@
+"""Open bugs of Kafka mappings. Each test passes once its bug is fixed."""
+
+import json
+from pathlib import Path
+
+import pytest
+
+from cluster.kafka.test_kafka import kafka  # noqa: F401
+from cluster.kafka.test_kafka_registry import PASSWORD, encode_message, registry  # noqa: F401
+from cluster.test_release_fixtures import ARCHIVES_BEFORE_VERSION_4, Release, prepare_stored_cluster
+from harness.client import Client, wait_until
+from harness.events import delete_node, upsert_node
+from harness.kafka_source import Source
+
+SCHEMA = {
+    "nodes": {"Item": {"id": "string", "props": {"at": "timestamp", "size": "int"}}},
+    "edges": {},
+}
+
+
+def expect_failure(bug_id: str) -> pytest.MarkDecorator:
+    return pytest.mark.xfail(strict=True, raises=AssertionError, reason=bug_id)
+
+
+@pytest.fixture
+def client(start_cluster) -> Client:
+    client = start_cluster(partitions=1, replicas=1).create_client()
+    client.put_schema(SCHEMA)
+    return client
+
+
+def preview_message(client: Client, entry: dict | None, message: dict, **fields: object) -> dict:
+    """Without `entry`, uses the stored mapping."""
+    body = {"messages": [message], **fields} | ({"mapping": [entry]} if entry else {})
+    reply = client.send_request("POST", "/v1/sources/items/preview", body)
+    if reply.status != 200:
+        raise RuntimeError(reply.body)
+    return reply.body["results"][0]
+
+
+@expect_failure("R12")
+def test_avro_key_without_a_prefix_is_not_text(client: Client) -> None:
+    key = "c4ca4238-a0b9-2382-0dcc-509a6f75849b"
+    # H is Avro's encoding of the length 36.
+    result = preview_message(client, delete_node(("Item", "key")), {"key": "H" + key})
+    assert result["error"] or result["events"][0]["id"] == key
+
+
+@expect_failure("R12")
+def test_digits_of_a_time_are_not_milliseconds(client: Client) -> None:
+    entry = upsert_node(("Item", "'a'"), at="value.at")
+    result = preview_message(client, entry, {"value": {"at": 202701060930}})
+    assert result["error"] or str(result["events"][0]["props"]["at"]).startswith("2027-")
+
+
+@expect_failure("WRONG-92")
+def test_unchanged_array_of_floats_keeps_its_property(client: Client) -> None:
+    # Debezium's update of another column, without REPLICA IDENTITY FULL.
+    update = {"op": "u", "before": None, "after": {"id": "a", "weights": None}}
+    entry = upsert_node(("Item", "value.after.id"), size="size(value.after.weights)")
+    result = preview_message(client, entry, {"value": update})
+    assert result["error"] or result["events"][0]["props"] == {}
+
+
+@expect_failure("LOSS-101")
+def test_legacy_ids_keep_two_times_apart(client: Client) -> None:
+    schema = {"name": "io.debezium.time.MicroTimestamp"}
+    first, second = (
+        preview_message(
+            client,
+            upsert_node(("Item", "value.payload")),
+            {"value": {"schema": schema, "payload": 1772360100250000 + microseconds}},
+            value_format="json",
+            legacy_ids=True,
+        )
+        for microseconds in (0, 800)
+    )
+    assert second["error"] or first["events"] != second["events"]
+
+
+@expect_failure("LOSS-19")
+def test_avro_field_renamed_without_an_alias_is_noticed(
+    client: Client, kafka, registry  # noqa: F811
+) -> None:
+    for version, name in enumerate(["amount", "total"], 1):
+        record = {"type": "record", "name": "R", "fields": [{"name": name, "type": "long"}]}
+        schema = {"schema": json.dumps(record)}
+        registry.responses |= {
+            f"/schemas/ids/{version}": schema,
+            f"/schemas/ids/{version}/versions": [{"subject": "s", "version": version}],
+            f"/subjects/s/versions/{version}?deleted=true": schema,
+        }
+    kafka.create_topic("items", 1)
+    kafka.produce_messages("items", 0, [encode_message(2, 1)])
+    source = Source(client, "items", kafka.brokers)
+    url = f"http://127.0.0.1:{registry.server_port}"
+    source.put_definition(
+        schema_registry={"url": url, "username": "scorer", "password": PASSWORD},
+        value_format="avro",
+        mapping=[{"when": "has(value.amount)", **upsert_node(("Item", "'a'"))}],
+    )
+    status = source.wait_for_status(
+        lambda body: body["halt"] or [entry["next_offset"] for entry in body["partitions"]] == [1],
+        "halt or end of the topic",
+    )
+    assert status["state"] == "halted"
+
+
+@expect_failure("R39")
+def test_migrated_null_removes_its_property(tmp_path: Path, kafka) -> None:  # noqa: F811
+    """Without one node, the cluster stays at version 3, and takes the language of 0.2.1."""
+    cluster = prepare_stored_cluster(Release(ARCHIVES_BEFORE_VERSION_4[-1], tmp_path))
+    absent_id = cluster.get_nodes("storage")[-1]["id"]
+    try:
+        for node in cluster.get_nodes():
+            if node["id"] != absent_id:
+                cluster.start_node(node["id"])
+        wait_until(
+            lambda: cluster.create_client().send_request("GET", "/readyz").status == 200,
+            "readiness",
+        )
+        client = cluster.create_client()
+        entry = upsert_node(("Account", 1), n="{a: 1, b: value.absent}[value.kind]")
+        Source(client, "items", kafka.brokers).put_definition(mapping=[entry])
+        result = preview_message(client, None, {"value": {"kind": None}})
+    finally:
+        cluster.stop_nodes()
+        cluster.port_lock.close()
+    assert result["events"][0]["props"] == {"n": None}
