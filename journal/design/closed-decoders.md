@@ -43,3 +43,15 @@ Such a source computes ids, conditions and strings with floats, and other proper
 ## Tests
 
 Two generators write a schema and a message from a string of choices, through libavro and libprotobuf. A unit test compares 2,000 of each with the decoders. The fuzz target does the same, and then edits the schema and the bytes.
+
+The unit tests of these fixes were also built against the libraries of 0.3.0, where each fails. The test of renamed fields does not compile there.
+
+## Speed
+
+CPU time in µs to decode a message of 20 fields and map it to two events, with one decimal and one time in microseconds. Each is the least of 120 rounds of 5,000 messages, on a busy machine.
+
+| Format | 0.3.0 | Now | With `legacy_ids` and `debezium` |
+| --- | --- | --- | --- |
+| JSON, with plain numbers | 1.93 | 1.96 | 2.03 |
+| Avro | 2.53 | 2.28 | 2.58 |
+| Protobuf | 6.84 | 6.66 | 7.01 |
