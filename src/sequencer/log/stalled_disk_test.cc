@@ -50,12 +50,19 @@ TEST(StalledDiskTest, ProbeWaitsForTheEpochsThatWereSealedLongBeforeIt) {
 TEST(PausedLeaderTest, ProbeConfirmsNoEpochFromBeforeThePause) {
   TestCluster cluster({.sequencer_count = 1});
   const ServerId leader = cluster.wait_for_leader();
+  set_disk_latency(cluster, leader, 10ms);
   cluster.run_for(1s);
+  // No other epoch is in flight just after a commit.
+  const auto get_committed_epoch = [&] {
+    return Epoch(
+        static_cast<std::uint64_t>(cluster.get_metric(leader, "sequencer_committed_epoch")));
+  };
+  const Epoch old_epoch = get_committed_epoch() + 1;
+  ASSERT_TRUE(cluster.run_until([&] { return get_committed_epoch() == old_epoch; }));
   cluster.simulator.get_server(leader).get_loop().pause_tasks();
+  cluster.run_for(8s);
   FakeGateway& gateway = cluster.get_gateway();
   gateway.send_message(leader, FreshnessProbe{1});
-  cluster.run_for(8s);
-  const Epoch old_epoch = *gateway.epoch;
   cluster.simulator.get_server(leader).get_loop().resume_tasks();
   ASSERT_TRUE(cluster.run_until([&] { return gateway.probe_replies.contains(1); }));
   EXPECT_GT(gateway.probe_replies[1].committed_epoch, old_epoch);

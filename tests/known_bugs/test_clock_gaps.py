@@ -1,0 +1,55 @@
+"""What still follows epoch time while the clocks are ahead of it."""
+
+from collections.abc import Callable
+from pathlib import Path
+
+import pytest
+
+from cluster.test_clock import HOUR_S, get_time_ms, reboot_sequencers
+from harness.client import wait_until
+from harness.cluster import Cluster
+from harness.events import delete_node, upsert_edge, upsert_node
+from harness.model import format_timestamp
+
+EDGE_TYPE = {
+    "endpoints": [["A", "A"]],
+    "props": {"at": "timestamp", "note": "string"},
+    "ttl": {"property": "at", "duration": "PT1H"},
+}
+SCHEMA = {"nodes": {"A": {"id": "int"}}, "edges": {"E": EDGE_TYPE}}
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="R10")
+def test_upsert_of_a_hidden_edge_starts_anew(
+    start_cluster: Callable[..., Cluster], tmp_path: Path
+) -> None:
+    cluster = start_cluster(partitions=1, replicas=1)
+    client = cluster.create_client()
+    client.put_schema(SCHEMA)
+    client.append_events([upsert_edge("E", ("A", 1), ("A", 2), at=get_time_ms(), note="old")])
+    reboot_sequencers(cluster, tmp_path, 2 * HOUR_S)
+    cluster.wait_until_healthy()
+    edge = upsert_edge("E", ("A", 1), ("A", 2), at=get_time_ms(2 * HOUR_S))
+    epoch = client.append_events([edge])["epoch"]
+    assert client.fetch_rows("MATCH ()-[r]->() RETURN r.note", min_epoch=epoch) == [[None]]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="R11")
+def test_growth_of_a_gap_does_not_postpone_a_suppression(
+    start_cluster: Callable[..., Cluster], tmp_path: Path
+) -> None:
+    cluster = start_cluster(partitions=1, replicas=1)
+    client = cluster.create_client()
+    client.put_schema(SCHEMA)
+    clocks = reboot_sequencers(cluster, tmp_path, 2 * HOUR_S)
+    cluster.wait_until_healthy()
+    client.append_events([{**delete_node(("A", 1)), "suppress_for": "PT1H"}])
+    clocks.set_offset("host", 4 * HOUR_S)
+
+    def read_time_ms() -> int:
+        return client.fetch_rows("RETURN timestamp()")[0][0]
+
+    wait_until(lambda: read_time_ms() > get_time_ms(3 * HOUR_S), "the second step")
+    confirmation = {"time": format_timestamp(get_time_ms(4 * HOUR_S))}
+    client.send_request("POST", "/v1/clock", confirmation).get_success_body()
+    assert client.append_events([upsert_node(("A", 1))])["suppressed_count"] == 0
