@@ -109,6 +109,10 @@ Some commit ids [no longer resolve](design/unreleased-work.md#commit-ids-that-no
 | [Three failing simulation seeds](design/simulation-seeds-of-0.2.0.md) | Found while fixing the bugs below |
 | [The work that was set aside after 0.2.0](design/unreleased-work.md) | Where it is, and the bugs that it named |
 | [What the fixes of 0.2.1 cost](design/cost-of-the-fixes.md) | The checkout workload on 0.2.0 and 0.2.1 |
+| [Decoders that accept a closed list of features](design/closed-decoders.md) | A closed list of Avro and Protobuf features; exact decimals |
+| [Every command carries what its client has read](design/command-conditions.md) | Why a late copy of a command has no effect |
+| [What a cluster remembers of imported files](design/import-records.md) | Keys, ids and sums that outlive a schema or an option |
+| [Where the time goes at full size](design/time-table-0.3.0.md) | 12 billion edges on 180 machines: the limits, the waits and the tail |
 
 ## After 0.2.1
 
@@ -273,6 +277,21 @@ One entry for each bug of 0.2.0, and for each that a fix caused: who found it, i
 - [LOSS-82: a map projection of a missing object removed a property](bugs/LOSS-82-map-projection-of-a-missing-object.md)
 - [LOSS-83: in a `coalesce`, a missing parent in an unselected member hides an explicit null](bugs/LOSS-83-missing-parent-in-an-unselected-member.md)
 - [LOSS-85: a backup through a restarted gateway lacked the state of its sources](bugs/LOSS-85-version-of-a-restarted-gateway.md)
+- [LOSS-86: a late copy of a schema change dropped later data](bugs/LOSS-86-late-schema-command.md)
+- [LOSS-87: the campaign guard counted close records as epochs](bugs/LOSS-87-close-records-in-the-campaign-guard.md)
+- [LOSS-88: a restarted member led with a trusted vote before it had heard the replicas](bugs/LOSS-88-trusted-vote-for-a-new-candidate.md)
+- [LOSS-89: `backup recover --position` skipped events that the files lack](bugs/LOSS-89-stated-position-skips-events.md)
+- [LOSS-90: `import` skipped Snowflake's `__NULL__/` directory](bugs/LOSS-90-null-partition-directory.md)
+- [LOSS-91: a Parquet timestamp in a key was cut to milliseconds](bugs/LOSS-91-truncated-key.md)
+- [LOSS-92: a named pandas index was dropped](bugs/LOSS-92-pandas-range-index.md)
+- [LOSS-93: a valid Avro schema made all its messages invalid](bugs/LOSS-93-avro-default-halts-source.md)
+- [LOSS-94: a start time passes messages that compaction has removed](bugs/LOSS-94-start-time-passes-compacted-offsets.md)
+- [LOSS-95: keys of the Avro schema "bytes" were invalid or cut](bugs/LOSS-95-avro-bytes-key.md)
+- [LOSS-96: `import --from` cleared a stored `ttl` value](bugs/LOSS-96-export-clears-ttl.md)
+- [LOSS-97: the `backup` of 0.2.1 omitted the query sets of a newer cluster](bugs/LOSS-97-older-backup-omits-query-sets.md)
+- [LOSS-97: a bulk load's run counted as durable after a failed sync](bugs/LOSS-97-run-after-failed-sync.md)
+- [LOSS-98: an expired tombstone is passed silently](bugs/LOSS-98-expired-tombstone.md)
+- [LOSS-99: a running source reads on in a replaced log](bugs/LOSS-99-replaced-log-with-same-leader-epoch.md)
 - [WRONG-1: a deposed Kafka leader made stale data look fresh](bugs/WRONG-1-deposed-kafka-leader.md)
 - [WRONG-2: a gateway whose clocks stood still served old data as fresh](bugs/WRONG-2-frozen-gateway.md)
 - [WRONG-3: deleted nodes returned after a halt or an added partition](bugs/WRONG-3-node-deletes-after-halt.md)
@@ -358,6 +377,34 @@ One entry for each bug of 0.2.0, and for each that a fix caused: who found it, i
 - [WRONG-81: a replaced restore changed the schema of the restored cluster](bugs/WRONG-81-schema-of-a-replaced-restore.md)
 - [WRONG-82: partial aggregates kept the edges of a deleted neighbour](bugs/WRONG-82-joined-segments.md)
 - [WRONG-83: an import mixed two versions of a replaced file](bugs/WRONG-83-replaced-import-file.md)
+- [WRONG-84: a late copy of `query-set put` replaced a newer set](bugs/WRONG-84-late-query-set-command.md)
+- [WRONG-85: when an outage ended, the epoch from before it had the age 0](bugs/WRONG-85-old-epoch-fresh-after-an-outage.md)
+- [WRONG-86: a reconnecting client read an older epoch on a relayed gateway](bugs/WRONG-86-close-records-behind-a-relay.md)
+- [WRONG-87: stored aggregates of whole edges ignored schema changes](bugs/WRONG-87-tiles-of-whole-elements.md)
+- [WRONG-88: a `CALL` without rows yielded a row of nulls](bugs/WRONG-88-null-list-in-a-call.md)
+- [WRONG-89: after a power cut, a longer `ttl` brought expired edges back, and `export` wrote them](bugs/WRONG-89-hidden-edges-return.md)
+- [WRONG-90: with one slow clock, queries read 65 s in the past after an outage](bugs/WRONG-90-slow-clock-hides-an-outage.md)
+- [WRONG-91: a dead sequencer's vote held epoch time 40 s back](bugs/WRONG-91-late-vote-of-a-dead-sequencer.md)
+- [WRONG-92: Debezium's placeholders of arrays and maps overwrote stored values](bugs/WRONG-92-debezium-placeholders.md)
+- [WRONG-93: a nested Protobuf message was decoded as its sibling](bugs/WRONG-93-protobuf-message-index.md)
+- [WRONG-94: Protobuf fields of unregistered types decoded as absent](bugs/WRONG-94-unregistered-protobuf-types.md)
+- [WRONG-95: three rare decodings were wrong](bugs/WRONG-95-rare-decodings.md)
+- [WRONG-96: a decimal id from Parquet kept its scale](bugs/WRONG-96-decimal-id-in-parquet.md)
+- [WRONG-96: a topic's decimals were rounded before their use was known](bugs/WRONG-96-rounded-topic-decimals.md)
+- [WRONG-97: `--id-from` stored every edge twice](bugs/WRONG-97-key-depends-on-schema.md)
+- [WRONG-98: an unchanged file was added to a `sum` again](bugs/WRONG-98-unchanged-file-adds-again.md)
+- [WRONG-99: deleted and uncommitted rows of tables were imported](bugs/WRONG-99-table-directories.md)
+- [WRONG-100: Spark's instants were shifted, and its legacy calendar was ignored](bugs/WRONG-100-spark-times.md)
+- [WRONG-101: an empty partition value became null](bugs/WRONG-101-empty-partition-value.md)
+- [WRONG-102: an intact CSV export was read with backslash escapes](bugs/WRONG-102-export-dialect.md)
+- [WRONG-103: a damaged export was imported](bugs/WRONG-103-export-checksums.md)
+- [WRONG-104: a repeated `restore` reported data that a schema change had deleted](bugs/WRONG-104-repeated-restore-after-drop.md)
+- [WRONG-105: a restored cluster ignored an upsert that the original applied](bugs/WRONG-105-restore-invents-a-version.md)
+- [WRONG-106: a schema change or a restore silently disabled a stored query](bugs/WRONG-106-disabled-stored-query.md)
+- [WRONG-107: a late copy of `import --abort` discarded the next load](bugs/WRONG-107-late-load-abort.md)
+- [WRONG-108: a source's `lag_ms` ignores accepted but unsaved messages](bugs/WRONG-108-source-lag-ignores-unsaved.md)
+- [WRONG-109: the retry of a checkout on an erased card reported no suppression](bugs/WRONG-109-suppressed-count-of-a-retry.md)
+- [WRONG-110: `backup recover` forgot the epochs that an earlier restore had lost](bugs/WRONG-110-recovery-forgets-epoch-gaps.md)
 - [CRASH-1: node deletes aborted every server, and again at each restart](bugs/CRASH-1-node-deletes-exhaust-memory.md)
 - [CRASH-2: deleting a hub while memory was short aborted all replicas](bugs/CRASH-2-hub-delete-exhausts-memory.md)
 - [CRASH-3: a schema change that added indexes aborted every server](bugs/CRASH-3-new-index-exhausts-memory.md)
@@ -443,6 +490,19 @@ One entry for each bug of 0.2.0, and for each that a fix caused: who found it, i
 - [CRASH-81: repeated reads kept overloaded replicas busy](bugs/CRASH-81-repeated-reads.md)
 - [CRASH-82: a node without replicas divided by zero](bugs/CRASH-82-round-without-replicas.md)
 - [CRASH-83: queries time out while the partial aggregates of hubs are built (open)](bugs/CRASH-83-cold-partial-aggregates.md)
+- [CRASH-84: after a power cut or a corrected clock step, every checkout got a final 400](bugs/CRASH-84-checkouts-refused-after-a-clock-gap.md)
+- [CRASH-85: a source stays 5 s behind after a stall](bugs/CRASH-85-lag-persists-after-stall.md)
+- [CRASH-86: a source never reads again after its broker's pause](bugs/CRASH-86-source-stops-after-fencing.md)
+- [CRASH-87: one Protobuf message ended every gateway](bugs/CRASH-87-protobuf-schema-ends-gateways.md)
+- [CRASH-88: the bulk load or restore of a hub aborted every replica](bugs/CRASH-88-bulk-load-of-a-hub.md)
+- [CRASH-90: upserts stayed throttled after all nodes were deleted](bugs/CRASH-90-memory-of-an-emptied-graph.md)
+- [CRASH-92: under overload, reads stayed stale for minutes after a pause of 10 s](bugs/CRASH-92-stale-after-a-pause.md)
+- [CRASH-93: beside a live stream, a busy source never catches up](bugs/CRASH-93-catch-up-starves.md)
+- [CRASH-102: a schema id of 2^31 or more blocked its source](bugs/CRASH-102-schema-id-blocks-skip.md)
+- [CRASH-106: a start offset above an open transaction halts the source as truncated](bugs/CRASH-106-start-above-open-transaction.md)
+- [CRASH-107: a node with room for a hub aborted at each restart](bugs/CRASH-107-indexes-of-a-hub-at-a-restart.md)
+- [CRASH-109: a replay under a small memory limit aborted now and then](bugs/CRASH-109-floor-below-the-allocator-step.md)
+- [CRASH-112: a gateway grows until it aborts while a partition lacks its majority](bugs/CRASH-112-timeline-grows-in-a-stall.md)
 - [SEC-1: input after a TLS `close_notify` was buffered without a limit](bugs/SEC-1-input-after-close-notify.md)
 - [SEC-2: request headers alone made a gateway allocate gigabytes](bugs/SEC-2-declared-body-size.md)
 - [SEC-3: clients without a token blocked other clients](bugs/SEC-3-clients-without-a-token.md)
@@ -590,6 +650,26 @@ One entry for each bug of 0.2.0, and for each that a fix caused: who found it, i
 - [PROMISE-135: a backup exported an epoch of a bulk load in progress](bugs/PROMISE-135-backup-during-load.md)
 - [PROMISE-136: requests that wait for an epoch were admitted and refused at the wrong times](bugs/PROMISE-136-overload-of-waiting-requests.md)
 - [PROMISE-137: the end of a wide outage starts needless moves (open)](bugs/PROMISE-137-moves-at-the-end-of-an-outage.md)
+- [PROMISE-142: `backup recover` accepted running nodes of another container](bugs/PROMISE-142-recovery-ignores-a-lock.md)
+- [PROMISE-143: over 2 MiB of schemas were compiled again and again](bugs/PROMISE-143-schema-cache.md)
+- [PROMISE-144: a Protobuf edition was called malformed](bugs/PROMISE-144-protobuf-editions.md)
+- [PROMISE-144: valid Parquet files were refused with a false cause](bugs/PROMISE-144-valid-parquet-files.md)
+- [PROMISE-145: one lost S3 response failed a backup, and a failed export kept its files](bugs/PROMISE-145-lost-s3-responses.md)
+- [PROMISE-151: one throttled checkout blocks all others, deletes included](bugs/PROMISE-151-throttled-checkout-blocks-others.md)
+- [PROMISE-153: a storage node dropped backup leases beyond 64](bugs/PROMISE-153-dropped-backup-leases.md)
+- [PROMISE-154: the largest accepted schema could not be backed up](bugs/PROMISE-154-largest-schema.md)
+- [R1: `backup recover` accepted a majority of old disks](bugs/R1-recovery-from-old-disks.md)
+- [R2: a small step of most clocks removed edges early](bugs/R2-small-clock-step-removes-edges.md)
+- [R5: a data row was skipped as a title](bugs/R5-title-that-is-a-row.md)
+- [R9: times and decimals of Kafka Connect's Protobuf converter](bugs/R9-connect-protobuf-types.md)
+- [R11: every later clock gap postponed a suppression](bugs/R11-suppression-ends-late.md)
+- [R12: ambiguous keys and times of a mapping were stored](bugs/R12-ambiguous-keys-and-times.md)
+- [R12: an unknown header or total in a CSV file is stored as data](bugs/R12-csv-rows-with-two-meanings.md)
+- [R13: an `--id-from` key that two shards shared merged two edges](bugs/R13-key-of-two-shards.md)
+- [R14: only the gateway checked `if_version`](bugs/R14-if-version-at-the-leader.md)
+- [R39: a migrated condition skipped a message that lacks its field](bugs/R39-migrated-condition-skips-message.md)
+- [R40: replicas in one failure domain were neither reported nor moved](bugs/R40-shared-failure-domain.md)
+- [R46: a query set and a schema change could pass each other](bugs/R46-concurrent-set-and-schema.md)
 - [TEST-1: `test_unread_responses_are_bounded` failed once in CI](bugs/TEST-1-unread-responses.md)
 - [TEST-2: The comparison with Neo4j accepted wrong results](bugs/TEST-2-neo4j-comparison-accepted-wrong-results.md)
 - [TEST-3: CI's recorded history checks no deadline or freshness](bugs/TEST-3-history-coverage.md)
@@ -602,3 +682,4 @@ One entry for each bug of 0.2.0, and for each that a fix caused: who found it, i
 - [TEST-10: a test killed a node twice](bugs/TEST-10-signal-to-an-exited-node.md)
 - [TEST-12: added sequencers were never promoted between a test's pauses](bugs/TEST-12-promotion-between-pauses.md)
 - [TEST-13: a test's readers could finish before its writer's first epoch](bugs/TEST-13-readers-without-epochs.md)
+- [TEST-14: a test's room grew with the threads that its load had started](bugs/TEST-14-room-of-the-hub-delete.md)

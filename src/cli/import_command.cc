@@ -148,7 +148,7 @@ ImportResult import_in_bulk(const ImportOptions& options, const ImportInput& inp
 std::optional<ImportResult> import_through_log(const ImportOptions& options,
                                                const ImportInput& input, ValidatedImport& import,
                                                ApiClient& client) {
-  const ImportStreams streams(fetch_accepted_seqs(client, options.retry_seconds * 1s));
+  const ImportStreams streams = fetch_import_streams(client, options.retry_seconds * 1s);
   if (!options.is_forced) streams.refuse_live_streams();
   if (import.get_files().has_derived_ids() && !options.has_new_rows)
     streams.refuse_earlier_releases();

@@ -52,7 +52,7 @@ bool BulkImport::begin_import(bool is_online) {
                   status.get_error().message);
     }
     if (load_.is_committed())
-      ImportStreams(fetch_accepted_seqs(client_, retry_duration_)).refuse_writes_after_shards();
+      fetch_import_streams(client_, retry_duration_).refuse_writes_after_shards();
     load_.set_record_stream(get_run_stream());
     return true;
   }

@@ -98,8 +98,9 @@ bool may_be_legacy_import(const std::string& name) {
          name.starts_with(kRecoveredStreamPrefix);
 }
 
-AcceptedSeqs fetch_accepted_seqs(ApiClient& client, Duration retry_duration) {
+ImportStreams fetch_import_streams(ApiClient& client, Duration retry_duration) {
   AcceptedSeqs accepted_seqs;
+  bool has_suppressions = false;
   std::string last_name;
   for (bool has_more = true; has_more;) {
     const Result<std::string> reply = client.send_with_retries(
@@ -115,8 +116,9 @@ AcceptedSeqs fetch_accepted_seqs(ApiClient& client, Duration retry_duration) {
       if (accepted_seq > 0) accepted_seqs[last_name] = accepted_seq;
     }
     has_more = page["has_more"].get_bool();
+    has_suppressions = has_suppressions || !page["has_suppressions"].error();
   }
-  return accepted_seqs;
+  return ImportStreams(std::move(accepted_seqs), has_suppressions);
 }
 
 void ImportStreams::refuse_live_streams() const {
@@ -232,6 +234,7 @@ ImportStreams::Choice ImportStreams::choose_run(const ImportIdentity& import,
   }
   for (const Run& run : runs) {
     if (run.has_current_schema && !is_shard_record(run.stream) &&
+        !(run.is_complete && has_suppressions_) &&
         run.number == event_count - get_accepted_seq(run.stream) + 1)
       return {run.stream, runs.size()};
   }

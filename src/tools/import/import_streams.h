@@ -43,12 +43,10 @@ inline constexpr std::string_view kRecordInfix = "-0-v3-record-";
 
 using AcceptedSeqs = std::map<std::string, std::uint64_t>;  // By stream; none is 0.
 
-// Includes every event that was accepted before the call.
-AcceptedSeqs fetch_accepted_seqs(ApiClient& client, Duration retry_duration);
-
 class ImportStreams {
  public:
-  explicit ImportStreams(AcceptedSeqs accepted_seqs) : accepted_seqs_(std::move(accepted_seqs)) {}
+  explicit ImportStreams(AcceptedSeqs accepted_seqs, bool has_suppressions = false)
+      : accepted_seqs_(std::move(accepted_seqs)), has_suppressions_(has_suppressions) {}
 
   // Fails if a stream that is no import has events.
   void refuse_live_streams() const;
@@ -63,7 +61,8 @@ class ImportStreams {
   };
   // Continues the last run if no other stream has written since it began, and the schema has had no
   // destructive change. Otherwise its rows may have been changed, so they are loaded again as a new
-  // run. Files that add to a sum get a further run only as `requested_run`.
+  // run. So are those of a complete run once the cluster has had a suppression, which ends without
+  // an event. Files that add to a sum get a further run only as `requested_run`.
   Choice choose_run(const ImportIdentity& import, std::optional<std::size_t> requested_run) const;
   std::uint64_t get_accepted_seq(const std::string& stream) const;
   const AcceptedSeqs& get_accepted_seqs() const { return accepted_seqs_; }
@@ -85,7 +84,11 @@ class ImportStreams {
   std::size_t choose_summed_run(const ImportIdentity& import, const std::vector<Run>& runs) const;
 
   const AcceptedSeqs accepted_seqs_;
+  const bool has_suppressions_;
 };
+
+// Includes every event that was accepted before the call.
+ImportStreams fetch_import_streams(ApiClient& client, Duration retry_duration);
 
 // Whether `name` is from ImportIdentity::format_shard_record.
 bool is_shard_record(const std::string& name);

@@ -6,8 +6,9 @@ from pathlib import Path
 
 import pytest
 
+from harness.client import wait_until
 from harness.cluster import Cluster, run_command
-from harness.events import upsert_edge
+from harness.events import suppress_node, upsert_edge
 
 SUMMED_LABEL = {
     "id": "int",
@@ -123,3 +124,16 @@ def test_file_adds_to_a_sum_once_per_run(cluster: Cluster, tmp_path: Path, first
     assert fetch_total() == 5 * 32
     run_import(cluster, "--nodes", f"A={write_day(32)}", *BERLIN)
     assert fetch_total() == 5 * 33
+
+
+def test_repeated_import_loads_a_row_whose_suppression_has_ended(cluster, tmp_path) -> None:
+    path = tmp_path / "nodes.csv"
+    path.write_text("id\n1\n2\n")
+    client = cluster.create_client()
+    client.append_events([suppress_node(("A", 1), "PT2S")])
+
+    def import_and_count_nodes() -> int:
+        run_import(cluster, "--force", "--nodes", f"A={path}")
+        return fetch_row(cluster, "MATCH (a:A) RETURN count(a)")[0]
+
+    wait_until(lambda: import_and_count_nodes() == 2, "import of the formerly suppressed row")

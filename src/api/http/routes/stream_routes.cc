@@ -80,7 +80,8 @@ void handle_get_stream(Gateway& gateway, RouteCall& call, HttpResponder responde
       });
 }
 
-std::string format_stream_page(const StreamHistories& streams, std::string_view after) {
+std::string format_stream_page(const StreamHistories& streams, std::string_view after,
+                               bool has_suppressions) {
   constexpr std::size_t kMaxPageSize = 1000;
   std::string body;
   JsonWriter writer(body);
@@ -92,7 +93,9 @@ std::string format_stream_page(const StreamHistories& streams, std::string_view 
     writer.write_key("accepted_seq").write_unsigned(stream->second.back().position).end_object();
     ++count;
   }
-  writer.end_array().write_key("has_more").write_bool(stream != streams.end()).end_object();
+  writer.end_array().write_key("has_more").write_bool(stream != streams.end());
+  if (has_suppressions) writer.write_key("has_suppressions").write_bool(true);
+  writer.end_object();
   return body;
 }
 
@@ -110,7 +113,8 @@ void handle_list_streams(Gateway& gateway, RouteCall& call, HttpResponder respon
         const EpochTimeline& timeline = gateway.get_timeline();
         if (const Status status = check_restore_is_complete(timeline); !status)
           return responder.send_error(status.get_error());
-        responder.send_json(format_stream_page(timeline.get_streams(), after));
+        responder.send_json(
+            format_stream_page(timeline.get_streams(), after, (*catalog)->has_suppressions));
       });
 }
 
