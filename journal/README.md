@@ -190,8 +190,8 @@ Some commit ids [no longer resolve](design/unreleased-work.md#commit-ids-that-no
 
 ## Bugs
 
-One entry for each bug of 0.2.0, and for each that a fix caused: who found it, its cause, the fix and its test. The manual lists the
-[open ones](../docs/known-issues.md).
+One entry for each bug: who found it, its cause, the fix and its test. The README lists the
+[open ones](../README.md#known-issues).
 
 - [LOSS-1: one host's disk held two sequencers](bugs/LOSS-1-quorum-of-failure-domains.md)
 - [LOSS-2: a starting gateway acknowledged events during a restore](bugs/LOSS-2-events-during-restore.md)
@@ -292,6 +292,7 @@ One entry for each bug of 0.2.0, and for each that a fix caused: who found it, i
 - [LOSS-97: a bulk load's run counted as durable after a failed sync](bugs/LOSS-97-run-after-failed-sync.md)
 - [LOSS-98: an expired tombstone is passed silently](bugs/LOSS-98-expired-tombstone.md)
 - [LOSS-99: a running source reads on in a replaced log](bugs/LOSS-99-replaced-log-with-same-leader-epoch.md)
+- [LOSS-101: a topic's timestamps were cut to milliseconds before they became ids](bugs/LOSS-101-topic-timestamp-ids.md)
 - [WRONG-1: a deposed Kafka leader made stale data look fresh](bugs/WRONG-1-deposed-kafka-leader.md)
 - [WRONG-2: a gateway whose clocks stood still served old data as fresh](bugs/WRONG-2-frozen-gateway.md)
 - [WRONG-3: deleted nodes returned after a halt or an added partition](bugs/WRONG-3-node-deletes-after-halt.md)
@@ -405,6 +406,8 @@ One entry for each bug of 0.2.0, and for each that a fix caused: who found it, i
 - [WRONG-108: a source's `lag_ms` ignores accepted but unsaved messages](bugs/WRONG-108-source-lag-ignores-unsaved.md)
 - [WRONG-109: the retry of a checkout on an erased card reported no suppression](bugs/WRONG-109-suppressed-count-of-a-retry.md)
 - [WRONG-110: `backup recover` forgot the epochs that an earlier restore had lost](bugs/WRONG-110-recovery-forgets-epoch-gaps.md)
+- [WRONG-111: a repeated `import` called rows loaded that a suppression had discarded](bugs/WRONG-111-import-after-a-suppression.md)
+- [WRONG-112: Debezium's placeholder was dropped from other topics](bugs/WRONG-112-placeholder-in-plain-topic.md)
 - [CRASH-1: node deletes aborted every server, and again at each restart](bugs/CRASH-1-node-deletes-exhaust-memory.md)
 - [CRASH-2: deleting a hub while memory was short aborted all replicas](bugs/CRASH-2-hub-delete-exhausts-memory.md)
 - [CRASH-3: a schema change that added indexes aborted every server](bugs/CRASH-3-new-index-exhausts-memory.md)
@@ -502,7 +505,11 @@ One entry for each bug of 0.2.0, and for each that a fix caused: who found it, i
 - [CRASH-106: a start offset above an open transaction halts the source as truncated](bugs/CRASH-106-start-above-open-transaction.md)
 - [CRASH-107: a node with room for a hub aborted at each restart](bugs/CRASH-107-indexes-of-a-hub-at-a-restart.md)
 - [CRASH-109: a replay under a small memory limit aborted now and then](bugs/CRASH-109-floor-below-the-allocator-step.md)
+- [CRASH-110: a source never tried the second address of its registry](bugs/CRASH-110-second-registry-address.md)
 - [CRASH-112: a gateway grows until it aborts while a partition lacks its majority](bugs/CRASH-112-timeline-grows-in-a-stall.md)
+- [CRASH-113: a starved host keeps its clients, and can get the leadership](bugs/CRASH-113-starved-host-keeps-its-work.md)
+- [CRASH-114: long scans of a hub time out beside idle cores](bugs/CRASH-114-long-scans-beside-idle-cores.md)
+- [CRASH-120: one small transaction makes a caught-up source stale](bugs/CRASH-120-transaction-rereads-messages.md)
 - [SEC-1: input after a TLS `close_notify` was buffered without a limit](bugs/SEC-1-input-after-close-notify.md)
 - [SEC-2: request headers alone made a gateway allocate gigabytes](bugs/SEC-2-declared-body-size.md)
 - [SEC-3: clients without a token blocked other clients](bugs/SEC-3-clients-without-a-token.md)
