@@ -12,3 +12,7 @@
 **Cost.** An HTTP client must add `command_epoch` to such a change. The condition needs cluster version 5.
 
 **Tests.** `LateCopyTest` for `PUT /v1/schema`, `CommandTest.OnlyALossOfDataRequiresAnEpoch` and `test_retry_of_the_command_line_keeps_later_data`.
+
+**Second fix.** A model tester of the fix read an epoch, added an edge type through the last gateway of 0.3.0, and finished the upgrade. The prepared change then dropped the type, because the history lacks that
+gateway's commands. A change that deletes data now compares the schema with that of its epoch at every cluster version, and is refused if the catalog has changed and the epoch is no longer retained.
+`test_epoch_from_before_the_upgrade_permits_no_later_loss` shows it.

@@ -165,9 +165,11 @@ void SourceRegistry::put_source(std::string name, SourceDefinition definition,
                                 const ClientCommand& client, Callback callback) {
   auto change = std::make_shared<Change>(Change{
       std::move(name), client, context_.loop.get_time() + client.timeout, std::move(callback)});
+  context_.gateway.get_commands().record_arrival(change->client);
   context_.gateway.fetch_catalog(client.timeout, [this, change, definition = std::move(definition)](
                                                      const Result<CatalogPtr>& catalog) mutable {
     if (!catalog) return change->callback(catalog.get_error());
+    context_.gateway.get_commands().record_synchronization(change->client);
     if (const Status status = validate_rules(definition.rules, **catalog); !status)
       return change->callback(status.get_error());
     definition.is_legacy = (*catalog)->cluster_version < kFourthClusterVersion;

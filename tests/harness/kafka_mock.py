@@ -19,6 +19,7 @@ for function_name, result_type, argument_types in [
     ("mock_topic_create", c_int, [c_void_p, c_char_p, c_int, c_int]),
     ("mock_partition_set_leader", c_int, [c_void_p, c_char_p, c_int, c_int]),
     ("mock_broker_set_down", c_int, [c_void_p, c_int]),
+    ("mock_broker_set_rtt", c_int, [c_void_p, c_int, c_int]),
     ("mock_broker_set_up", c_int, [c_void_p, c_int]),
 ]:
     function = getattr(LIBRARY, "rd_kafka_" + function_name)
@@ -71,6 +72,9 @@ class MockKafka:
         assert not LIBRARY.rd_kafka_mock_partition_set_leader(
             self.cluster, topic.encode(), partition, broker_id
         )
+
+    def set_round_trip_ms(self, broker_id: int, round_trip_ms: int) -> None:
+        assert not LIBRARY.rd_kafka_mock_broker_set_rtt(self.cluster, broker_id, round_trip_ms)
 
     def stop_brokers(self, broker_ids: Iterable[int]) -> None:
         for broker_id in broker_ids:

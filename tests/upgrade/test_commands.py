@@ -4,8 +4,11 @@ import json
 from pathlib import Path
 from typing import Callable
 
+import pytest
+
 from harness.client import wait_until
 from harness.cluster import BINARY, Cluster, run_command
+from harness.markers import BugIsPresent, expect_bug
 from upgrade.test_upgrade import get_cluster_version, restart_node, select_binary  # noqa: F401
 
 
@@ -48,3 +51,41 @@ def test_commands_run_once_in_every_phase(
         check_late_copies()
     wait_until(lambda: get_cluster_version(cluster) > release_version, "raised version")
     check_late_copies()
+
+
+@pytest.fixture
+def mixed_cluster(select_binary, start_cluster) -> Cluster:  # noqa: F811
+    """Only the second gateway runs the last release."""
+    cluster = start_cluster(partitions=1, replicas=1, sequencers=1, gateways=2)
+    cluster.create_client().put_schema({"nodes": {"A": {"id": "int"}}})
+    select_binary(BINARY)
+    for role in ("gateway", "sequencer", "storage"):
+        restart_node(cluster, cluster.get_nodes(role)[0]["id"])
+    return cluster
+
+
+def fetch_epoch(cluster: Cluster) -> int:
+    return cluster.create_client(0).send_request("GET", "/v1/epoch").get_success_body()["epoch"]
+
+
+def test_epoch_from_before_the_upgrade_permits_no_later_loss(mixed_cluster: Cluster) -> None:
+    schema, epoch = {"nodes": {"A": {"id": "int"}}}, fetch_epoch(mixed_cluster)
+    release_version = get_cluster_version(mixed_cluster)
+    mixed_cluster.create_client(1).put_schema(
+        schema | {"edges": {"E": {"endpoints": [["A", "A"]]}}}
+    )
+    restart_node(mixed_cluster, mixed_cluster.get_nodes("gateway")[1]["id"])
+    wait_until(lambda: get_cluster_version(mixed_cluster) > release_version, "raised version")
+    target = f"/v1/schema?allow_data_loss=true&command_epoch={epoch}"
+    reply = mixed_cluster.create_client(0).send_request("PUT", target, schema)
+    assert reply.error_code == "SEQUENCE_CONFLICT"
+
+
+@expect_bug("WRONG-84")
+def test_late_query_set_yields_to_one_of_a_gateway_of_the_last_release(mixed_cluster) -> None:
+    path, epoch = "/v1/query-sets/s", fetch_epoch(mixed_cluster)
+    query_set = {"queries": [{"query": "RETURN 1"}]}
+    mixed_cluster.create_client(1).send_request("PUT", path, query_set).get_success_body()
+    target = f"{path}?command_epoch={epoch}"
+    if mixed_cluster.create_client(0).send_request("PUT", target, query_set).status == 200:
+        raise BugIsPresent("the outdated command was applied")

@@ -5,6 +5,7 @@
 
 #include <atomic>
 #include <memory>
+#include <optional>
 
 #include "base/result.h"
 #include "base/time.h"
@@ -19,6 +20,8 @@ struct ClientCommand {
   CommandIdentity identity;  // The gateway chooses each field that is 0.
   // Becomes true when the client closes its side of the connection. May be null.
   std::shared_ptr<const std::atomic<bool>> has_input_ended;
+  // If set, the command counts as sent at this epoch once its input has ended.
+  std::optional<Epoch> abandoned_epoch;
 };
 
 using EpochCallback = absl::AnyInvocable<void(Result<Epoch>)>;

@@ -55,6 +55,20 @@ void CommandRunner::record_progress() {
   newest_epoch_time_ = now;
 }
 
+Epoch CommandRunner::get_uninterrupted_epoch() const {
+  return loop_.get_time() < interruption_expiry_time_ ? interruption_epoch_ : newest_epoch_;
+}
+
+// A gateway that has not heard a sequencer yet cannot rule out any epoch.
+void CommandRunner::record_arrival(ClientCommand& client) const {
+  if (newest_epoch_ == Epoch()) client.abandoned_epoch = Epoch();
+}
+
+void CommandRunner::record_synchronization(ClientCommand& client) {
+  record_progress();
+  if (!client.abandoned_epoch) client.abandoned_epoch = get_uninterrupted_epoch();
+}
+
 // A client that still waits for the reply has sent no later command, so the newest epoch serves.
 // One that has closed its connection may have given up during an interruption, or only have ended
 // its output. Its command counts as sent at the earliest time that the gateway cannot rule out.
@@ -63,10 +77,11 @@ Epoch CommandRunner::choose_command_epoch(const Run& run) const {
   if (client.has_epoch()) return client.identity.epoch;
   if (!client.has_input_ended || !*client.has_input_ended) return newest_epoch_;
   if (run.identity.epoch != Epoch()) return run.identity.epoch;
-  return loop_.get_time() < interruption_expiry_time_ ? interruption_epoch_ : newest_epoch_;
+  return client.abandoned_epoch.value_or(get_uninterrupted_epoch());
 }
 
 void CommandRunner::run_command(CommandRequest request, EpochCallback callback) {
+  record_arrival(request.client);
   const MonotonicTime deadline = compute_reply_deadline(loop_.get_time(), request.client.timeout);
   const auto run = std::make_shared<Run>(Run{std::move(request), deadline, std::move(callback)});
   const ClientCommand& client = run->request.client;

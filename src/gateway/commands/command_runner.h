@@ -46,6 +46,10 @@ class CommandRunner {
   // Reports the epoch from which the command holds, also for a repeated id. That epoch is saved,
   // except for the subjects of wait_for_effect.
   void run_command(CommandRequest request, EpochCallback callback);
+  // A caller that waits before run_command makes these calls, because its client may give up and
+  // send a later command meanwhile: the first at once, the second when the gateway is synchronized.
+  void record_arrival(ClientCommand& client) const;
+  void record_synchronization(ClientCommand& client);
 
  private:
   struct Run;
@@ -54,6 +58,7 @@ class CommandRunner {
   std::optional<std::string_view> find_value(std::string_view key) const;
   ClusterVersion get_cluster_version() const;
   void record_progress();
+  Epoch get_uninterrupted_epoch() const;
   Epoch choose_command_epoch(const Run& run) const;
 
   void synchronize_run(const RunPtr& run);

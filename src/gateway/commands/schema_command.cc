@@ -18,9 +18,8 @@ Status check_loss_is_conditional(const Gateway& gateway, const ClientCommand& cl
                  {{"command_epoch", static_cast<std::int64_t>(epoch.value)}}};
   }
   const CatalogPtr catalog = gateway.get_catalog();
-  if (catalog->cluster_version >= kFifthClusterVersion || catalog->version <= client.identity.epoch)
-    return {};
-  // A gateway of an earlier release records no command.
+  if (catalog->version <= client.identity.epoch) return {};
+  // A gateway of an earlier release records no command, and the epoch may precede the upgrade.
   const TimelineEntry* entry = gateway.get_timeline().find_entry_from(client.identity.epoch);
   if (entry == nullptr || entry->catalog->version > client.identity.epoch ||
       entry->catalog->schema != catalog->schema) {
