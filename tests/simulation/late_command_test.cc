@@ -191,7 +191,9 @@ class CommandTest : public ClusterTestFixture {
     const MetadataTable& metadata = get_gateway().get_timeline().get_metadata();
     for (const char* prefix : {"command/", "query-set/", "restore", "source/"}) {
       for (const auto& [key, value] : metadata.find_entries(prefix)) {
-        if (!key.starts_with("source/progress/") && !key.starts_with("source/watermark/"))
+        // A running source renews these by itself.
+        if (!key.starts_with("source/progress/") && !key.starts_with("source/watermark/") &&
+            !key.starts_with("source/caught-up-time/"))
           state[key] = value;
       }
     }
