@@ -31,7 +31,7 @@ Each of the queries below returned a count of 0, which reads as "no fraud".
 
 ## Rejected and open
 
-A value with more than 64 nested types loses its members, and only the union of their types is checked.
+A value with more than 64 nested types lost its members, until [R42](R42-mistyped-member-of-a-large-value.md).
 
 ## Test
 

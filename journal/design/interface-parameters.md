@@ -138,7 +138,7 @@ of 28 and of 31 days, and is refused otherwise. `duration.inSeconds` never gives
 
 This covers the comparison and string operators, `IN`, property maps in patterns, the simple `CASE`
 and `nullIf`. Types are followed through `WITH`, `UNWIND`, aggregates, functions, lists, maps and
-subqueries. A map or a list of up to 60 expressions is checked member by member. A parameter that is
+subqueries. A map or a list is checked member by member, in each row if it has over 64 nested types. A parameter that is
 compared directly is checked even if no row matches.
 
 A property can be compared only if the pattern that introduces its variable gives it one type. That pattern's labels are those that it writes,

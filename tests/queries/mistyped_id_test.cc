@@ -111,5 +111,44 @@ TEST(MistypedId, IsAnErrorInEveryQuery) {
   }
 }
 
+// Static types keep at most 64 nested types.
+TEST(MistypedId, IsAnErrorInALargeValue) {
+  const auto cluster = *InProcessCluster::create(kSchema, {.partition_count = 2});
+  ASSERT_TRUE(cluster->apply_events(kEvent));
+  for (const int size : {2, 63, 70}) {
+    std::string entries, elements, opening, closing;
+    for (int index = 0; index < size; ++index) {
+      entries += fmt::format("k{}: 1, ", index);
+      elements += "$one, ";
+      opening += index % 2 == 0 ? "{k: " : "[";
+      closing.insert(0, index % 2 == 0 ? "}" : "]");
+    }
+    const std::string map = "{" + entries + "id: ID}";
+    for (const std::string& value :
+         {map, "[" + elements + "ID]", opening + "ID" + closing, "[" + map + "]",
+          "{k: " + map + "}", "head([" + map + "])", "[x IN [1] | " + map + "]",
+          "coalesce(" + map + ", {id: ID})", "COLLECT { RETURN " + map + " }", map + ".id",
+          map + "[$key]", "[" + elements + "ID][-1]",
+          "head([m IN [" + map + "] | m {.*, other: 1}])"}) {
+      for (const std::string_view comparison :
+           {"a = b", "NOT b <> a", "a IN [b]", "b IN [a]", "coalesce([a] < [b, b], true)",
+            "CASE a WHEN b THEN true END", "CASE b WHEN a THEN true END", "nullIf(a, b) IS NULL"}) {
+        const std::string text =
+            fmt::format("MATCH (n:Account) WITH {} AS a, {} AS b RETURN {}",
+                        absl::StrReplaceAll(value, {{"ID", "n.id"}}),
+                        absl::StrReplaceAll(value, {{"ID", "$id"}}), comparison);
+        SCOPED_TRACE(text);
+        const Result<QueryOutcome> mistyped =
+            cluster->run_query(text, R"({"id": "17", "one": 1, "key": "id"})");
+        EXPECT_THAT(mistyped ? "" : mistyped.get_error().message, testing::HasSubstr("type error"));
+        const Result<QueryOutcome> correct =
+            cluster->run_query(text, R"({"id": 17, "one": 1, "key": "id"})");
+        ASSERT_TRUE(correct.is_ok()) << correct.get_error().message;
+        EXPECT_EQ(cluster->format_row(correct->rows.at(0)), "[true]");
+      }
+    }
+  }
+}
+
 }  // namespace
 }  // namespace epochgraph

@@ -61,6 +61,8 @@ struct StaticType {
   std::shared_ptr<const StaticType> element;
   std::shared_ptr<const std::map<std::string, StaticType>> members;
   std::size_t nested_type_count = 0;  // In `element` and `members`, at any depth.
+  // Such detail was omitted for its size, at any depth, so only a value shows its members' types.
+  bool has_omitted_types = false;
 };
 
 struct VariableInfo {

@@ -36,8 +36,11 @@ bool have_matching_types(const Value& left, const Value& right) {
       return other == nullptr || have_matching_types(entry.value, *other);
     });
   }
-  return !left.is_list() || left.get_elements().size() != right.get_elements().size() ||
-         std::ranges::equal(left.get_elements(), right.get_elements(), have_matching_types);
+  if (!left.is_list()) return true;
+  // Lists of different sizes are ordered by their common indexes.
+  const std::size_t size = std::min(left.get_elements().size(), right.get_elements().size());
+  return std::ranges::equal(left.get_elements().first(size), right.get_elements().first(size),
+                            have_matching_types);
 }
 
 std::string_view suggest_conversion(TypeSet stored_types, TypeSet other_types) {

@@ -117,6 +117,7 @@ bool has_stored_member(const StaticType& type, bool (*predicate)(TypeSet)) {
 // True if only the values can show a type error in a member. As in may_fail_check, a member of
 // several known types is exempt.
 bool needs_member_values(const StaticType& stored) {
+  if (stored.has_omitted_types && !stored.source.empty()) return true;
   return has_stored_member(stored, [](TypeSet types) { return types == kAnyType; }) &&
          !has_stored_member(stored, [](TypeSet types) {
            return types != kAnyType && types != kNumberType && std::popcount(types.get_bits()) > 1;
@@ -232,9 +233,11 @@ void QueryBinder::check_simple_case(Expression& expression, std::uint32_t offset
   }
   // As for `=`: only the values of both operands together can show a type error.
   const StaticType& subject_type = operands[0].type;
-  if (subject_type.source.empty()
+  const bool has_unknown_type =
+      subject_type.source.empty()
           ? !tested_type.source.empty() && tested_type.types == kAnyType
-          : !is_checked && (tested_type.source.empty() || tested_type.types == kAnyType)) {
+          : !is_checked && (tested_type.source.empty() || tested_type.types == kAnyType);
+  if (has_unknown_type || needs_member_values(subject_type) || needs_member_values(tested_type)) {
     expression.function = find_function(kComparisonChainFunction);
   }
 }

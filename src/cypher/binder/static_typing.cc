@@ -52,7 +52,10 @@ void copy_element_ids(const StaticType& source, StaticType& target) {
 }
 
 void set_element(StaticType& list, StaticType element) {
-  if (list.nested_type_count + element.nested_type_count >= kMaxNestedTypeCount) return;
+  const bool is_too_large =
+      list.nested_type_count + element.nested_type_count >= kMaxNestedTypeCount;
+  list.has_omitted_types |= is_too_large || element.has_omitted_types;
+  if (is_too_large) return;
   list.nested_type_count += 1 + element.nested_type_count;
   element.defers_errors = true;
   list.element = std::make_shared<const StaticType>(std::move(element));
@@ -63,8 +66,12 @@ void set_members(StaticType& container, MemberTypes members) {
   for (auto& [key, member] : members) {
     type_count += 1 + member.nested_type_count;
     member.defers_errors = true;
+    container.has_omitted_types |= member.has_omitted_types;
   }
-  if (type_count > kMaxNestedTypeCount) return;
+  if (type_count > kMaxNestedTypeCount) {
+    container.has_omitted_types = true;
+    return;
+  }
   container.nested_type_count = type_count;
   container.members = std::make_shared<const MemberTypes>(std::move(members));
 }
@@ -199,7 +206,8 @@ StaticType unite_types(const StaticType& left, const StaticType& right) {
       .is_id = first.is_id && second.is_id,
       .has_stored_key = first.has_stored_key && second.has_stored_key,
       .is_property_map = first.is_property_map && second.is_property_map,
-      .source = first.source.empty() ? second.source : first.source};
+      .source = first.source.empty() ? second.source : first.source,
+      .has_omitted_types = first.has_omitted_types || second.has_omitted_types};
   if (first.element == second.element && first.members == second.members) {
     type.element = first.element;
     type.members = first.members;
@@ -226,6 +234,7 @@ StaticType make_list_type(const StaticType& element) {
                   .is_id = element.is_id,
                   .has_stored_key = element.has_stored_key,
                   .source = element.source};
+  list.has_omitted_types = element.has_omitted_types;
   if (element.types.intersects(kList | kMap) && element.types != kAnyType)
     set_element(list, element);
   if (element.types.intersects(kList)) return list;
@@ -241,6 +250,7 @@ StaticType get_element_type(const StaticType& list) {
                      .is_id = list.is_id,
                      .has_stored_key = list.has_stored_key,
                      .source = list.source};
+  element.has_omitted_types = list.has_omitted_types && element.types.intersects(kList | kMap);
   if (element.types.intersects(kList)) return element;
   copy_element_ids(list, element);
   return element;
@@ -294,10 +304,12 @@ StaticType infer_keyed_type(const Expression& subscript, const Schema& schema) {
   const Expression& key = subscript.operands[1];
   TypeSet any_types;
   for (const auto& [name, types] : list_key_types(subject, schema)) any_types = any_types | types;
-  if (any_types.is_empty() || key.kind == ExpressionKind::kLiteral) return subscript.type;
+  if (key.kind == ExpressionKind::kLiteral) return subscript.type;
   // The key selects one type, which is known only at run time.
-  if (key.type.source.empty() && std::popcount(any_types.get_bits()) > 1)
+  const bool has_omitted_keys = subject.types == kMap && subject.has_omitted_types;
+  if (key.type.source.empty() && (has_omitted_keys || std::popcount(any_types.get_bits()) > 1))
     return {.source = subject.source};
+  if (any_types.is_empty()) return subscript.type;
   StaticType type = subscript.type;
   type.has_stored_key = !key.type.source.empty();
   if (type.has_stored_key && !is_graph_element(subject.types)) return type;
@@ -373,6 +385,11 @@ StaticType infer_function_type(const FunctionDefinition& function,
     set_members(map, std::move(members));
     return map;
   }
+  if (name == kMergeMapsFunction) {
+    return {.types = function.result_type,
+            .has_omitted_types =
+                arguments[0].type.has_omitted_types || arguments[1].type.has_omitted_types};
+  }
   if (name == "tail" || name == kSliceFunction ||
       (name == "reverse" && arguments[0].type.types == kList)) {
     return make_list_type(get_element_type(arguments[0].type));
@@ -427,9 +444,10 @@ StaticType infer_list_type(std::span<const Expression> elements) {
   StaticType element_type = make_empty_type();
   for (const Expression& element : elements) element_type = unite_types(element_type, element.type);
   StaticType list = make_list_type(element_type);
-  if (elements.size() > (list.source.empty() ? kMaxTupleSize : kMaxNestedTypeCount)) return list;
+  if (list.source.empty() && elements.size() > kMaxTupleSize) return list;
   MemberTypes members;
-  for (const Expression& element : elements)
+  for (const Expression& element :
+       elements.first(std::min(elements.size(), kMaxNestedTypeCount + 1)))
     members.emplace(std::to_string(members.size()), element.type);
   set_members(list, std::move(members));
   return list;
