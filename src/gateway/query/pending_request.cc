@@ -78,6 +78,8 @@ void PendingRequest::end_request(bool is_failed) {
   result_bytes = 0;
   compiling_count = 0;
   schema_restart_count = 0;
+  schema_deadline.reset();
+  is_schema_unconfirmed = false;
 }
 
 Error describe_wait_timeout(const PendingRequest& request, const ClusterView& view) {

@@ -31,8 +31,9 @@ struct PendingStatement {
   std::optional<Duration> timeout;
   QueryPlanPtr plan;  // From its compilation until it starts.
   QueryPlanPtr started_plan;
-  std::uint64_t run_id = 0;         // Not 0 while the runner has the statement.
-  std::optional<Duration> latency;  // Set when its execution ends.
+  bool may_need_newer_schema = false;  // Its compilation has failed.
+  std::uint64_t run_id = 0;            // Not 0 while the runner has the statement.
+  std::optional<Duration> latency;     // Set when its execution ends.
   StatementUsage usage;
 };
 
@@ -62,6 +63,9 @@ struct PendingRequest {
   // but that a newer schema may make valid.
   std::size_t compiling_count = 0;
   std::size_t invalid_count = 0;
+  // Once they wait for that schema: when the other statements start without it.
+  std::optional<MonotonicTime> schema_deadline;
+  bool is_schema_unconfirmed = false;  // That deadline has passed.
 
   // Once has_epoch().
   MonotonicTime start_time;

@@ -36,6 +36,8 @@ class QueryCoordinator {
  private:
   using Request = PendingRequest;
 
+  // Until when a request that may still take `timeout` waits for the leader's state.
+  MonotonicTime compute_synchronization_deadline(Duration timeout, MonotonicTime now) const;
   void begin_synchronization(Request& request, MonotonicTime now);
   // Whether the view may lack a closed epoch that the client has already seen.
   bool is_view_behind(const Request& request, MonotonicTime now) const;
@@ -45,6 +47,9 @@ class QueryCoordinator {
   void store_compilation(Request& request, std::size_t index, const Compilation& compilation);
   void handle_compilation(std::uint64_t id, std::size_t index, const Compilation& compilation);
   bool needs_newer_catalog(const Request& request);
+  // For a request that needs one. Returns false once its other statements should start, and has
+  // then made the errors of the invalid ones retryable.
+  bool await_newer_catalog(Request& request, MonotonicTime now);
   void start_statements(std::uint64_t id, Request& request, const EpochChoice& choice,
                         MonotonicTime now);
   // Starts statements from `index` on, and leaves the rest to a background task if that takes long.

@@ -279,6 +279,49 @@ TEST_F(QueryCoordinatorTest, SchemaThatIsNotKnownToBeClosedMakesTheErrorRetryabl
   EXPECT_TRUE(is_retryable(get_error(run_query("MATCH (b:B) RETURN b", {.timeout = 200ms})).code));
 }
 
+TEST_F(QueryCoordinatorTest, InvalidStatementFailsAloneWithoutALeader) {
+  const Value parameters =
+      Value::make_map({{"node", Value::make_node(NodeData{{}, Value::make_int(1), {}})},
+                       {"key", Value::make_string("typo")}});
+  cluster.hint.leader.reset();
+  for (const Duration max_elapsed : {150ms, 20ms}) {
+    for (const std::string_view text : {"MATCH (a:A) RETURN a.typo", "RETURN $node[$key]"}) {
+      auto& outcome =
+          send_request({{{kLocalQuery}, {text, parameters}, {"RETURN"}}, {.timeout = 300ms}});
+      const Result<QueryResponse>& response = outcome.wait_for_result(cluster);
+      ASSERT_TRUE(response) << response.get_error().message;
+      EXPECT_LT(outcome.elapsed, max_elapsed);
+      EXPECT_TRUE(response->results.at(0));
+      EXPECT_EQ(response->results.at(1).get_error().code, ErrorCode::kUnavailable);
+      EXPECT_THAT(response->results.at(1).get_error().message, HasSubstr("typo"));
+      EXPECT_EQ(response->results.at(2).get_error().code, ErrorCode::kInvalidQuery);
+    }
+    cluster.run_for(3s);
+  }
+}
+
+TEST_F(QueryCoordinatorTest, StatementOfAnUnclosedSchemaFailsAlone) {
+  cluster.is_closing = false;
+  cluster.commit_schema(
+      *parse_schema_json(R"({"nodes": {"A": {"id": "int"}, "B": {"id": "int"}}})"));
+  const Result<QueryResponse>& response =
+      send_request({{{kLocalQuery}, {"MATCH (b:B) RETURN b"}}}).wait_for_result(cluster);
+  ASSERT_TRUE(response) << response.get_error().message;
+  EXPECT_TRUE(response->results.at(0));
+  EXPECT_EQ(response->results.at(1).get_error().code, ErrorCode::kUnavailable);
+}
+
+TEST_F(QueryCoordinatorTest, RequestsAtOneEpochEachGetThePositions) {
+  cluster.commit_epoch({{"s", 5}});
+  cluster.run_for(50ms);
+  for (const Duration timeout : {100ms, 200ms})
+    send_request(
+        {{{kLocalQuery}, {kStorageQuery}}, {.timeout = timeout, .include_positions = true}});
+  for (Outcome<QueryResponse>& outcome : outcomes)
+    EXPECT_EQ(outcome.wait_for_result(cluster)->label.positions,
+              (std::vector<StreamSeq>{{"s", 5}}));
+}
+
 TEST_F(QueryCoordinatorTest, ValidatesAtEpoch) {
   cluster.horizon = Epoch(5);
   cluster.run_for(50ms);
