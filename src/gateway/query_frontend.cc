@@ -20,8 +20,8 @@ struct QueryFrontend::Components {
   ConcurrencyLimit concurrency_limit{settings};
   ReadDispatcher dispatcher{context, settings, view, metrics};
   FreshnessMonitor freshness{context, view};
-  QueryCoordinator coordinator{context.loop, settings,          view,   freshness,
-                               dispatcher,   concurrency_limit, shared, metrics};
+  QueryCoordinator coordinator{context.loop,      settings, view,           freshness, dispatcher,
+                               concurrency_limit, shared,   context.memory, metrics};
   StorageConnector connector{context, view};
   SharedCounter connecting_count;
   absl::AnyInvocable<void(ServerId, ServerReport)> report_handler;

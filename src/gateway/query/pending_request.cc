@@ -72,6 +72,7 @@ void PendingRequest::end_request(bool is_failed) {
     statement.started_plan = nullptr;
   }
   session = nullptr;
+  positions = nullptr;
   options = {};
   if (preparation.has_work()) preparation = {};
   wait_cause = EpochOutcome::kAwaitingContact;

@@ -9,6 +9,7 @@
 #include <vector>
 
 #include "gateway/freshness/freshness_monitor.h"
+#include "gateway/query/position_lists.h"
 #include "gateway/query/query_types.h"
 #include "gateway/query/request_slots.h"
 #include "gateway/scorer/request_preparation.h"
@@ -47,6 +48,7 @@ struct PendingRequest {
   std::size_t statement_count = 0;
   std::size_t input_bytes = 0;
   std::size_t admitted_count = 0;  // The first `statement_count`; a query set may change.
+  bool has_memory_grant = true;    // See QueryAdmission::has_memory_grants.
   RequestPreparation preparation;
   bool is_label_always_reported = false;
   MonotonicTime receive_time;
@@ -69,6 +71,7 @@ struct PendingRequest {
 
   // Once has_epoch().
   MonotonicTime start_time;
+  PositionLists::ListPtr positions;  // With `include_positions`. The label gets them at the end.
   bool is_time_unconfirmed = false;  // See TimelineEntry.
   std::uint64_t session_index = 0;   // Session::get_begun_count after its start.
   std::size_t unfinished_count = 0;

@@ -4,7 +4,9 @@
 
 #include <algorithm>
 
+#include "base/query_isolation.h"
 #include "gateway/deadline.h"
+#include "query/execution/execution_context.h"
 
 namespace epochgraph {
 namespace {
@@ -16,6 +18,10 @@ constexpr int kQueueDelayDivisor = 8;
 constexpr int kBurstDelayDivisor = 3;
 // This fraction of the limits on pending queries is reserved for cheap ones.
 constexpr int kReserveDivisor = 16;
+// Grants may take this fraction of the available memory.
+constexpr int kGrantDivisor = 2;
+// An upper estimate of a statement's entries in the coordinator, the runner and the response.
+constexpr std::size_t kWaitingStatementBytes = 1024;
 
 Status check_queue_delay(Duration delay, Duration max_delay) {
   if (delay <= max_delay) return {};
@@ -44,16 +50,35 @@ bool may_wait_for_epoch(const QueryRequest& input) {
   return input.events || input.options.min_epoch || !input.options.min_positions.empty();
 }
 
+Status check_request_memory(std::size_t statement_count, std::size_t byte_count) {
+  return run_isolated(
+      [&] { require_spare_memory(statement_count * kWaitingStatementBytes + byte_count); });
+}
+
 QueryAdmission::QueryAdmission(const GatewaySettings& settings, StatementRunner& runner,
-                               const SharedQueryLoad& load)
-    : settings_(settings), runner_(runner) {
+                               const SharedQueryLoad& load, const MemoryBudget& memory)
+    : settings_(settings), runner_(runner), memory_(memory) {
   pending_statement_count_.share_total_with(load.pending_statement_count);
   pending_bytes_.share_total_with(load.pending_bytes);
 }
 
+void QueryAdmission::update_grant_limit() {
+  grant_limit_bytes_ = memory_.get_spare_bytes(MemoryPriority::kRequest) / kGrantDivisor;
+}
+
+bool QueryAdmission::has_memory_grants(std::size_t statement_count, std::size_t input_bytes) const {
+  const auto pending_count = static_cast<std::uint64_t>(pending_statement_count_.get_total());
+  const auto pending_bytes = static_cast<std::uint64_t>(pending_bytes_.get_total());
+  return pending_count == 0 ||
+         (pending_count + statement_count) * kMemoryGrantBytes + pending_bytes + input_bytes <=
+             grant_limit_bytes_;
+}
+
 Status QueryAdmission::admit_request(const QueryRequest& input, std::size_t input_bytes,
-                                     MonotonicTime now) {
+                                     bool has_memory_grant, MonotonicTime now) {
   RETURN_IF_ERROR(check_request(input, input_bytes, now));
+  if (!has_memory_grant)
+    RETURN_IF_ERROR(check_request_memory(input.statements.size() + 1, input_bytes));
   if (may_wait_for_epoch(input)) RETURN_IF_ERROR(reserve_capacity(input, now));
   pending_statement_count_.add_amount(std::max<std::int64_t>(std::ssize(input.statements), 1));
   pending_bytes_.add_amount(static_cast<std::int64_t>(input_bytes));

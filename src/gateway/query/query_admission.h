@@ -3,19 +3,29 @@
 #pragma once
 
 #include "gateway/query/statement_runner.h"
+#include "resources/memory_budget.h"
 
 namespace epochgraph {
 
 std::size_t compute_input_bytes(const QueryRequest& input);
 bool may_wait_for_epoch(const QueryRequest& input);
+// Fails with kThrottled unless the process has spare memory for the state of `statement_count`
+// waiting statements, and for `byte_count` more.
+Status check_request_memory(std::size_t statement_count, std::size_t byte_count);
 
 class QueryAdmission {
  public:
   QueryAdmission(const GatewaySettings& settings, StatementRunner& runner,
-                 const SharedQueryLoad& load);
+                 const SharedQueryLoad& load, const MemoryBudget& memory);
 
+  // Reads the budget's last measurement, so that requests touch none of its shared state.
+  void update_grant_limit();
+  // Whether each statement of a new request may use kMemoryGrantBytes without asking the budget:
+  // the grants of all pending statements then fit in the memory, or the request is the only one.
+  bool has_memory_grants(std::size_t statement_count, std::size_t input_bytes) const;
   // An accepted request is pending until release_request.
-  Status admit_request(const QueryRequest& input, std::size_t input_bytes, MonotonicTime now);
+  Status admit_request(const QueryRequest& input, std::size_t input_bytes, bool has_memory_grant,
+                       MonotonicTime now);
   void release_request(std::size_t statement_count, std::size_t input_bytes);
   // Whether the queue's delay alone rules out even a cheap request with this `timeout`.
   bool is_queue_too_slow(Duration timeout, MonotonicTime now) const;
@@ -31,6 +41,8 @@ class QueryAdmission {
 
   const GatewaySettings& settings_;
   StatementRunner& runner_;
+  const MemoryBudget& memory_;
+  std::uint64_t grant_limit_bytes_ = kUnlimitedMemoryBytes;
   SharedCounter pending_statement_count_;
   SharedCounter pending_bytes_;
 };

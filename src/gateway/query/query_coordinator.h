@@ -23,7 +23,7 @@ class QueryCoordinator {
   QueryCoordinator(EventLoop& loop, const GatewaySettings& settings, ClusterView& view,
                    FreshnessMonitor& freshness, ReadDispatcher& dispatcher,
                    ConcurrencyLimit& concurrency_limit, const SharedGatewayState& shared,
-                   QueryMetrics& metrics);
+                   const MemoryBudget& memory, QueryMetrics& metrics);
 
   void set_statement_observer(StatementObserver observer) { observer_ = std::move(observer); }
   bool refuse_before_parsing(const Session& session);
@@ -75,6 +75,8 @@ class QueryCoordinator {
   MonotonicTime expire_statements(std::uint64_t id, Request& request, MonotonicTime now);
   // Ends the unfinished statements with `error`, or if it is absent each with its own timeout.
   void abort_request(std::uint64_t id, Request& request, const std::optional<Error>& error);
+  // Gives the label its positions, and replies.
+  void complete_request(std::uint64_t id, Request& request);
   void finish_request(std::uint64_t id, Request& request, const Error* error);
 
   EventLoop& loop_;
@@ -87,6 +89,7 @@ class QueryCoordinator {
   PlanCompiler compiler_{loop_, plan_cache_};
   StatementRunner runner_;
   QueryAdmission admission_;
+  PositionLists position_lists_;
   SlowQueryLog slow_query_log_;
   StatementObserver observer_;
   SlotPool<Request> requests_{loop_.generate_random()};  // The ids differ between workers.

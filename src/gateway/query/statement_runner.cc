@@ -20,6 +20,8 @@ constexpr std::size_t kMaxIdleExecutionCount = 2048;
 // An execution keeps the buffers of its subqueries, so fewer are pooled after a plan with many.
 constexpr std::size_t kMaxSmallSubplanCount = 16;
 constexpr std::size_t kMaxLargeIdleExecutionCount = 128;
+// While memory is too short for grants, the pool must not keep what a burst has taken.
+constexpr std::size_t kMaxUngrantedIdleExecutionCount = 32;
 constexpr std::size_t kMaxRetainedReadIdCount = 256;
 constexpr std::array kInteractiveClasses{CostClass::kCheap, CostClass::kUnknown,
                                          CostClass::kCostly};
@@ -130,7 +132,8 @@ void StatementRunner::create_execution(Run& run) {
     idle_executions_.pop_back();
   }
   if (run.task.plan->is_volatile) run.task.snapshot.random_seed = loop_.generate_random();
-  run.execution->start(run.task.plan, run.task.parameters, run.task.snapshot);
+  run.execution->start(run.task.plan, run.task.parameters, run.task.snapshot,
+                       run.task.has_memory_grant);
 }
 
 void StatementRunner::continue_execution(std::uint64_t id, Run& run) {
@@ -335,8 +338,9 @@ void StatementRunner::release_run(std::uint64_t id, Run& run) {
     metrics_.round_count += run.execution->get_counters().round_count;
     run.execution->clear();
     const bool is_large = run.task.plan->subplans.size() > kMaxSmallSubplanCount;
+    const std::size_t max_count = is_large ? kMaxLargeIdleExecutionCount : kMaxIdleExecutionCount;
     recycle_execution(std::move(run.execution),
-                      is_large ? kMaxLargeIdleExecutionCount : kMaxIdleExecutionCount);
+                      run.task.has_memory_grant ? max_count : kMaxUngrantedIdleExecutionCount);
   }
   metrics_.edge_count += run.edge_count;
   if (run.task.usage != nullptr) run.task.usage->edge_count += run.edge_count;

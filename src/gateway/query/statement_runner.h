@@ -53,6 +53,7 @@ struct StatementTask {
   Duration max_silence = Duration::max();  // See ReadParameters.
   StatementUsage* usage = nullptr;         // If set, it is increased until the statement ends.
   RequestSlots* slots = nullptr;  // Shared by the statements of a request, which it outlives.
+  bool has_memory_grant = true;   // See QueryAdmission::has_memory_grants.
 };
 
 class StatementRunner final : private ReadListener {

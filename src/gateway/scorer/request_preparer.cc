@@ -4,6 +4,7 @@
 
 #include "base/text.h"
 #include "gateway/deadline.h"
+#include "gateway/query/query_admission.h"
 #include "gateway/scorer/request_event_submitter.h"
 #include "gateway/view/restore_state.h"
 #include "gateway/view/view_waiters.h"
@@ -87,6 +88,11 @@ Status RequestPreparer::refresh_query_set(PendingRequest& request) const {
     return make_unknown_query_set_error(preparation.query_set_name);
   }
   if (set == request.response.query_set) return {};
+  // The request was admitted with another definition, or with none.
+  std::size_t text_bytes = 0;
+  for (const SavedQuery& query : set->queries) text_bytes += query.text.size() + query.name.size();
+  RETURN_IF_ERROR(check_request_memory(set->queries.size(), text_bytes));
+  request.has_memory_grant &= set->queries.size() <= request.admitted_count;
   for (PendingStatement& statement : request.get_statements()) statement = {};
   request.statement_count = set->queries.size();
   request.statements.resize(std::max(request.statements.size(), request.statement_count));

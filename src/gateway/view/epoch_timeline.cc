@@ -69,6 +69,7 @@ void EpochTimeline::append_epoch(EpochSummary& summary, MonotonicTime now) {
   for (StreamPosition& position : summary.positions) {
     // A base is sorted, so the hint saves its searches.
     const auto stream = histories.try_emplace(histories.end(), std::move(position.stream));
+    if (stream->second.empty()) writable_streams_->name_bytes += stream->first.size();
     changes_.emplace_back(summary.epoch, stream);
     if (!stream->second.empty()) last_changes_.erase({stream->second.back().epoch, stream->first});
     last_changes_.emplace(summary.epoch, stream->first);

@@ -112,6 +112,7 @@ std::vector<StreamSeq> TimelineView::list_positions(Epoch epoch) const {
   std::vector<StreamSeq> positions;
   epoch = std::min(epoch, get_newest_epoch());
   auto lock = streams_->lock_for_reading();
+  positions.reserve(streams_->histories.size());
   std::size_t visited_count = 0;
   for (const auto& [stream, history] : streams_->histories) {
     const std::uint64_t position = get_position_at(history, epoch);
@@ -124,6 +125,11 @@ std::vector<StreamSeq> TimelineView::list_positions(Epoch epoch) const {
     }
   }
   return positions;
+}
+
+std::pair<std::size_t, std::size_t> TimelineView::measure_streams() const {
+  const auto lock = streams_->lock_for_reading();
+  return {streams_->histories.size(), streams_->name_bytes};
 }
 
 std::optional<Epoch> TimelineView::find_epoch_with_position(std::string_view stream,

@@ -65,6 +65,7 @@ class SharedStreams {
   std::unique_lock<std::shared_mutex> lock_for_writing();
 
   StreamHistories histories;
+  std::size_t name_bytes = 0;  // The total size of their keys.
 
  private:
   // Held while waiting for mutex_, so that overlapping readers cannot starve the writer.
@@ -126,6 +127,8 @@ class TimelineView {
   // `epoch` is at least the horizon. A stream without events has the position 0.
   std::uint64_t get_position(std::string_view stream, Epoch epoch) const;
   std::vector<StreamSeq> list_positions(Epoch epoch) const;
+  // The number of streams and the total size of their names, which bound every such list.
+  std::pair<std::size_t, std::size_t> measure_streams() const;
   // The oldest known epoch that includes `position`; it may be below the horizon.
   std::optional<Epoch> find_epoch_with_position(std::string_view stream,
                                                 std::uint64_t position) const;

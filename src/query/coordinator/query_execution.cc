@@ -16,6 +16,11 @@ constexpr std::uint64_t kExecutionsWithText = 2;
 constexpr WorkBudget kMaxWorkBudget = WorkBudget{1} << 40;
 // Replies of this total size are processed while the rest of their round is under way.
 constexpr std::size_t kMaxInboxBytes = 16 << 10;
+// Upper estimates of what no MemoryAccount has: the operators and buffers of a stage, the state for
+// each slot, and the caller's state for a sub-request.
+constexpr std::size_t kStageBytes = 4096;
+constexpr std::size_t kSlotBytes = 256;
+constexpr std::size_t kSubRequestBytes = 1024;
 
 WorkBudget clamp_budget(WorkBudget work_budget) {
   return std::clamp<WorkBudget>(work_budget, 1, kMaxWorkBudget);
@@ -36,9 +41,15 @@ class QueryExecution::Implementation {
   }
   void set_cancellation_flag(const std::atomic<bool>& flag) { context_.is_cancelled = &flag; }
 
-  void start(QueryPlanPtr plan, const Value& parameters, const QuerySnapshot& snapshot) {
+  void start(QueryPlanPtr plan, const Value& parameters, const QuerySnapshot& snapshot,
+             bool has_memory_grant = true) {
     clear();
     plan_ = std::move(plan);
+    if (!has_memory_grant) {
+      require_spare_memory(sizeof(*this) + plan_->stages.size() * kStageBytes +
+                           plan_->slots.size() * kSlotBytes);
+      context_.granted_bytes = 0;
+    }
     context_.plan = plan_.get();
     context_.functions = {&plan_->catalog->schema, snapshot.epoch,
                           snapshot.epoch_time + snapshot.time_offset_ms, snapshot.age_ms,
@@ -252,12 +263,13 @@ QueryExecution::QueryExecution(const QuerySettings& settings, ExecutionThread th
 QueryExecution::~QueryExecution() = default;
 
 void QueryExecution::start(QueryPlanPtr plan, const Value& parameters,
-                           const QuerySnapshot& snapshot) {
+                           const QuerySnapshot& snapshot, bool has_memory_grant) {
   prefetch_object(*implementation_);
+  has_memory_grant_ = has_memory_grant;
   inbox_.clear();
   awaited_count_ = 0;
-  fail_on_error(
-      run_isolated([&] { implementation_->start(std::move(plan), parameters, snapshot); }));
+  fail_on_error(run_isolated(
+      [&] { implementation_->start(std::move(plan), parameters, snapshot, has_memory_grant); }));
   is_expensive_ = implementation_->is_expensive();
 }
 ExecutionState QueryExecution::run(WorkBudget work_budget) {
@@ -270,7 +282,12 @@ ExecutionState QueryExecution::run(WorkBudget work_budget) {
     }
     inbox_.clear();
     inbox_bytes_ = 0;
-    state = implementation_->run(work_budget);
+    const ExecutionState new_state = implementation_->run(work_budget);
+    if (!has_memory_grant_) {
+      for (const SubRequest& request : get_new_requests())
+        require_spare_memory(kSubRequestBytes + request.bytes.capacity());
+    }
+    state = new_state;
   }));
   is_expensive_ = implementation_->is_expensive();
   const RequestTable& requests = implementation_->get_requests();
@@ -284,7 +301,8 @@ std::span<SubRequest> QueryExecution::get_new_requests() {
 }
 bool QueryExecution::add_reply(std::uint32_t request_id, std::string_view bytes) {
   const Status status = run_isolated([&] {
-    require_memory_for_value(bytes.size());
+    has_memory_grant_ ? require_memory_for_value(bytes.size())
+                      : require_spare_memory(2 * bytes.size());
     inbox_.push_back({request_id, std::string(bytes)});
   });
   fail_on_error(status);

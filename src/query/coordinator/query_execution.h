@@ -83,8 +83,10 @@ class QueryExecution {
   ~QueryExecution();
 
   // `plan` was compiled for the catalog of snapshot.epoch. `parameters` is a map or null. An error
-  // is reported by the next run(). Discards the previous query.
-  void start(QueryPlanPtr plan, const Value& parameters, const QuerySnapshot& snapshot);
+  // is reported by the next run(). Discards the previous query. Unless `has_memory_grant`, the
+  // query needs spare memory from its first byte on, instead of only beyond kMemoryGrantBytes.
+  void start(QueryPlanPtr plan, const Value& parameters, const QuerySnapshot& snapshot,
+             bool has_memory_grant = true);
   // Performs about `work_budget` units of work.
   ExecutionState run(WorkBudget work_budget);
   // The sub-requests that the last run() produced. Valid until the next run().
@@ -121,6 +123,7 @@ class QueryExecution {
 
   std::unique_ptr<Implementation> implementation_;
   // add_reply and is_expensive read only these members.
+  bool has_memory_grant_ = true;
   bool is_expensive_ = false;
   std::uint32_t awaited_count_ = 0;  // The replies after which run() is due.
   bool may_stop_early_ = false;      // A reply with rows may finish the query.

@@ -32,7 +32,7 @@ inline constexpr WorkBudget kCacheMissCost = 10;
 // A pooled object keeps buffers up to this size between queries.
 inline constexpr std::size_t kMaxRetainedBytes = 16 << 10;
 
-// A query up to this size runs however little memory the process has left.
+// A query with a grant runs up to this size however little memory the process has left.
 inline constexpr std::size_t kMemoryGrantBytes = 256 << 10;
 
 struct ExecutionContext {
@@ -148,7 +148,8 @@ struct ExecutionContext {
                   settings.max_memory_bytes);
     }
     if (used_bytes + extra_bytes > granted_bytes) [[unlikely]] {
-      const std::size_t byte_count = used_bytes + extra_bytes + kMemoryGrantBytes;
+      const std::size_t needed_bytes = used_bytes + extra_bytes;
+      const std::size_t byte_count = needed_bytes + std::min(needed_bytes, kMemoryGrantBytes);
       // A hash table or the result may be reallocated in one step.
       require_spare_memory(byte_count - granted_bytes, byte_count / 2);
       granted_bytes = byte_count;
