@@ -11,10 +11,43 @@ carries the leader's closed epoch, which is at least any that a gateway has lear
 or once the gateway has run for `max_ready_age_ms` without a leader. A pause of the process restarts that period. The first version waited 100 ms in both
 cases, which was too short for a resumed gateway, and limited each connection to 10 transactions a second without a quorum.
 
-**Still open.** The cases of [WRONG-11](WRONG-11-epoch-after-reconnect.md), for the same reasons. A committed transaction is immune to them.
-
 **Test.** `tests/cluster/queries/test_session_order.py`, which fails on 93a4d2e, and `SessionOrderTest`. With the Python driver, the original script
 saw no decrease in 1,052 transactions.
 
 **Cost.** One confirmed probe per transaction; concurrent transactions share it. The median of `RETURN 1` on loopback, on a loaded machine,
 rose from 0.03 ms to 0.22 ms. Across hosts it is a round trip to the leader and one from there to a quorum.
+
+## After an unclosed epoch
+
+While a partition stalled, a transaction with `max_staleness_ms` read an unclosed epoch and was rolled back, or failed. The session's next transaction, on another connection,
+read the closed epoch. Only the connection remembered the newer one.
+
+**Fix.** The gateway announces such an epoch to all gateways, and answers `ROLLBACK` or `RESET` once the running ones have confirmed it. A failure or a lost connection announces it too, without a wait.
+Every later Bolt transaction reads at least that epoch, until it closes. That makes no query fail: a surviving replica has the epoch, and a partition without any replica fails at every epoch.
+HTTP requests are unaffected.
+
+| Option | Why not |
+| --- | --- |
+| An explicit transaction reads no unclosed epoch | `executeQuery` and `executeRead` are explicit. Every bounded query of a driver would fail in a stall. |
+| Every Bolt transaction reads the newest epoch in a stall | Gateways notice a stall at different times, and all default reads would change |
+| Announce before the rows are sent | It would also cover a gateway's crash, but each bounded transaction in a stall would wait for all gateways, and committed ones would move all default reads |
+
+**Cost.** In a stall, such a rollback takes a round trip to every gateway, and up to 2 s if one has just fallen silent. Other clients' default Bolt transactions then have `closed: false`.
+`ReadinessAnnouncement` has a new field from cluster version 5 on; below that, the epoch binds only the gateway's own connections.
+
+**Tests.** `tests/clients/test_bolt_sessions.py` and `UncommittedEpochTest`.
+
+## What no gateway can fix
+
+A driver takes no state from an uncommitted transaction, and names no session. So the next transaction of a session, T, sends the same bytes as the first one of a new session, N.
+
+| Case | Proof |
+| --- | --- |
+| T reaches a gateway G that is cut off | In history A, all hosts that G cannot reach, with most sequencers, lose power at time t. G must answer N with its last closed epoch E. In history B, they are only cut off at t. To them G is down, so they must close later epochs and answer with one, which a session reads and rolls back. G receives the same input in both, so it answers T with E. A lease only moves the error: either G refuses in A, or the others stop when G is down. |
+| A partition's running replicas cannot apply the unclosed epoch, as when they wait for memory | N must read that partition at the closed epoch, and T must not. The gateway answers both, once the partition has lagged for 1 s. |
+
+Refusing transactions on a gateway without a leader, as the record suggests, is the first horn: it ends all Bolt queries while most sequencers are down.
+Refusing only while another gateway is ready keeps those, but covers only a gateway that reaches gateways and no sequencer, and only from 2.5 s on, since readiness outlasts a leader by 2 s.
+Routing tables already omit that gateway. A gateway that crashes between the rows and its announcement also leaves T unbound.
+
+A session that commits each transaction, or passes `min_epoch` in its metadata, is immune. `tests/known_bugs/test_session_epochs.py` shows the first case.

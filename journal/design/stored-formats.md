@@ -143,4 +143,4 @@ None is written below that version.
 | Snapshot, version 5 | The time ranges of forgotten requests, and the kind of each group of request ids |
 | Metadata | The earlier commands of each subject under `command/` and `source/command/` (`src/rpc/metadata/command_history.cc`); a list of ranges in `backup-request-time` |
 | Sources | The `ValueRules` of each name under `source/value-rules/` |
-| Messages | The condition of `SubmitCommand`; `recorded_closed_epoch` in the reply to a probe |
+| Messages | The condition of `SubmitCommand`; `recorded_closed_epoch` in the reply to a probe; `uncommitted_epoch` in a `ReadinessAnnouncement` |

@@ -27,7 +27,8 @@ struct Gateway::Components {
   ClusterFollower follower{context, settings};
   ClusterView& view = follower.get_view();
   SharedGatewayState shared{follower.get_publisher(),
-                            std::bind_front(&Components::fetch_bolt_routes, this)};
+                            std::bind_front(&Components::fetch_bolt_routes, this),
+                            std::bind_front(&Components::announce_uncommitted_epoch, this)};
   QueryFrontend frontend{context, settings, view, shared};
   ReadDispatcher& dispatcher = frontend.get_dispatcher();
   PartitionExporter exporter{context.loop, view, dispatcher};
@@ -53,7 +54,7 @@ struct Gateway::Components {
              const Gateway& gateway)
       : context(server_context),
         settings(gateway_settings),
-        directory(context, follower, frontend.get_freshness(),
+        directory(context, follower, frontend.get_freshness(), shared.uncommitted_epoch,
                   [&gateway] { return gateway.check_readiness().is_ok(); }) {
     shared.event_submitter = &event_submitter;
   }
@@ -72,6 +73,15 @@ struct Gateway::Components {
       run_on_loop(context.loop, caller,
                   [routes = directory.list_bolt_routes(),
                    callback = std::move(callback)]() mutable { callback(std::move(routes)); });
+    });
+  }
+
+  void announce_uncommitted_epoch(EventLoop& caller, Epoch epoch, Task callback) {
+    context.loop.post_task([this, &caller, epoch, callback = std::move(callback)]() mutable {
+      directory.announce_uncommitted_epoch(epoch,
+                                           [&caller, callback = std::move(callback)]() mutable {
+                                             caller.post_task(std::move(callback));
+                                           });
     });
   }
 

@@ -86,6 +86,10 @@ void QueryFrontend::fetch_bolt_routes(absl::AnyInvocable<void(BoltRoutes)> callb
   components_->shared.fetch_bolt_routes(get_loop(), std::move(callback));
 }
 
+void QueryFrontend::announce_uncommitted_epoch(Epoch epoch, Task callback) {
+  components_->shared.announce_uncommitted_epoch(get_loop(), epoch, std::move(callback));
+}
+
 void QueryFrontend::collect_metrics(MetricSamples& samples, bool has_clients) const {
   const Components& parts = *components_;
   MetricWriter writer(samples);

@@ -51,6 +51,9 @@ class QueryFrontend {
   bool cancel_query(std::uint64_t id);
 
   void fetch_bolt_routes(absl::AnyInvocable<void(BoltRoutes)> callback);
+  // A Bolt transaction has read the unclosed `epoch`, and ends without a bookmark. `callback` runs
+  // in a later task, once the running gateways know that.
+  void announce_uncommitted_epoch(Epoch epoch, Task callback);
   // A front end without clients reports a concurrency limit of 0.
   void collect_metrics(MetricSamples& samples, bool has_clients = true) const;
   QueryStatistics& get_statistics();

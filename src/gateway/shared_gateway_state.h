@@ -4,6 +4,7 @@
 
 #include <absl/functional/any_invocable.h>
 
+#include <atomic>
 #include <vector>
 
 #include "gateway/query/shared_query_load.h"
@@ -20,6 +21,9 @@ struct SharedGatewayState {
   // Any thread may call it. The callback runs on the caller's loop, which is the first argument.
   absl::AnyInvocable<void(EventLoop&, absl::AnyInvocable<void(BoltRoutes)>) const>
       fetch_bolt_routes;
+  // Likewise. See GatewayDirectory::announce_uncommitted_epoch.
+  absl::AnyInvocable<void(EventLoop&, Epoch, Task) const> announce_uncommitted_epoch;
+  std::atomic<Epoch> uncommitted_epoch;  // Only the GatewayDirectory writes it.
   SharedQueryLoad query_load;
   // The front ends whose StorageConnector has not finished.
   SharedCounter connecting_count;

@@ -7,19 +7,22 @@ from typing import Callable
 
 import pytest
 
+from clients.test_bolt_sessions import read_session_epochs
 from harness.client import wait_until
 from harness.markers import BugIsPresent, expect_bug
 from harness.namespace_cluster import NamespaceCluster, can_create_namespaces
 
 
-@pytest.mark.xfail(strict=True, reason="WRONG-10, WRONG-11")
+@expect_bug("WRONG-11")
 def test_new_connection_reads_no_older_epoch_than_an_unclosed_one(start_cluster: Callable) -> None:
     cluster = start_cluster(partitions=1, replicas=1)
     client = cluster.create_client()
     cluster.signal_nodes([cluster.get_nodes("storage")[0]["id"]], signal.SIGKILL)
     wait_until(lambda: client.get_status()["blocking_partition"] == 0, "stalled partition")
     first_epoch = client.post_query("RETURN 1", max_staleness_ms=0).get_success_body()["epoch"]
-    assert cluster.create_client().post_query("RETURN 1").body["epoch"] >= first_epoch
+    epoch = cluster.create_client().post_query("RETURN 1").get_success_body()["epoch"]
+    if epoch < first_epoch:
+        raise BugIsPresent(f"epoch {epoch} was read after epoch {first_epoch}")
 
 
 @pytest.mark.skipif(not can_create_namespaces(), reason="network namespaces need root")
@@ -35,3 +38,21 @@ def test_new_connection_to_a_disconnected_gateway_reads_no_older_epoch(tmp_path:
             reply = cluster.create_client(1).post_query("RETURN 1")
     if reply.get_success_body()["epoch"] < first_epoch:
         raise BugIsPresent(f"epoch {reply.body['epoch']} was read after epoch {first_epoch}")
+
+
+@pytest.mark.skipif(not can_create_namespaces(), reason="network namespaces need root")
+@expect_bug("WRONG-10")
+def test_transaction_after_a_rollback_on_a_disconnected_gateway(tmp_path: Path) -> None:
+    with contextlib.ExitStack() as stack:
+        cluster = NamespaceCluster(tmp_path, stack)
+        gateways, client = cluster.get_nodes("gateway")[:2], cluster.create_client(1)
+        addresses = [node["http"].split(":") for node in gateways]
+        urls = [f"bolt+ssc://{host}:{int(port) + 1}" for host, port in addresses]
+        client.fetch_rows("RETURN 1")
+        with cluster.disconnect_nodes([gateways[1]["id"]]):
+            wait_until(lambda: client.send_request("GET", "/readyz").status != 200, "unreadiness")
+            cluster.create_client(0).append_events([{"op": "noop"}])
+            token = (tmp_path / "config/clients/read.token").read_text().strip()
+            first_epoch, next_epoch = read_session_epochs(urls, "rollback", token=token)
+    if next_epoch < first_epoch:
+        raise BugIsPresent(f"epoch {next_epoch} was read after epoch {first_epoch}")

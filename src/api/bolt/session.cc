@@ -41,13 +41,23 @@ void clear_buffer(std::string& buffer) {
 template <typename Handler>
 auto Session::await_callback(Handler handler) {
   is_waiting_ = true;
-  return [this, weak_self = weak_from_this(), handler = std::move(handler)](auto result) {
+  return [this, weak_self = weak_from_this(), handler = std::move(handler)](auto... results) {
     const std::shared_ptr<Session> self = weak_self.lock();
     if (!self) return;
     is_waiting_ = false;
-    handler(std::move(result));
+    handler(std::move(results)...);
     if (!is_consuming_) transport_.resume_input();
   };
+}
+
+Session::Session(const Services& services, Transport& transport)
+    : services_(services), transport_(transport) {
+  gateway_session_->mark_pooled();
+}
+
+Session::~Session() {
+  abandon_transaction();
+  QueryFrontend::close_session(*gateway_session_);
 }
 
 std::size_t Session::consume_input(std::string_view input) {
@@ -170,9 +180,8 @@ void Session::handle_message(const Message& message) {
   } else if (!is_authenticated()) {
     throw_error(ErrorCode::kUnauthenticated, "the connection is not authenticated");
   } else if (message.tag == Tag::kReset) {
-    transaction_.reset();
     state_ = State::kReady;
-    send_empty_success();
+    roll_back_transaction();
   } else if (state_ == State::kFailed) {
     send_failure({});
   } else {
@@ -196,9 +205,8 @@ void Session::handle_ready_message(const Message& message) {
       begin_transaction(get_field(message, 0, ValueType::kMap), true);
       return send_empty_success();
     case Tag::kLogoff:
-      transaction_.reset();
       state_ = State::kLogon;
-      return send_empty_success();
+      return roll_back_transaction();
     case Tag::kTelemetry:
       return send_empty_success();
     default:
@@ -248,12 +256,26 @@ void Session::begin_transaction(const Value& extra, bool is_explicit) {
 
 void Session::end_transaction(bool is_commit) {
   if (!transaction_ || !transaction_->is_explicit) throw_error(kInvalid, "no transaction is open");
+  if (!is_commit) return roll_back_transaction();
   const Epoch epoch = transaction_->options.bookmark_epoch;
   transaction_.reset();
-  if (!is_commit) return send_empty_success();
+  uncommitted_epoch_.reset();
   send_message(Tag::kSuccess, [&](PackStreamWriter& writer) {
     writer.begin_map(1).write_string("bookmark").write_string(format_bookmark(epoch));
   });
+}
+
+void Session::roll_back_transaction() {
+  transaction_.reset();
+  const std::optional<Epoch> epoch = std::exchange(uncommitted_epoch_, std::nullopt);
+  if (!epoch) return send_empty_success();
+  services_.frontend.announce_uncommitted_epoch(*epoch,
+                                                await_callback([this] { send_empty_success(); }));
+}
+
+void Session::abandon_transaction() {
+  transaction_.reset();
+  if (uncommitted_epoch_) services_.frontend.announce_uncommitted_epoch(*uncommitted_epoch_, [] {});
 }
 
 void Session::run_query(const Message& message) {
@@ -300,6 +322,8 @@ void Session::handle_query_response(Result<QueryResponse> response) {
 
   // The first query fixes the transaction's epoch.
   TransactionOptions& options = transaction_->options;
+  if (!result.label.is_closed && result.label.epoch > options.bookmark_epoch)
+    uncommitted_epoch_ = result.label.epoch;
   options.bookmark_epoch = std::max(options.bookmark_epoch, result.label.epoch);
   options.query = {
       .timeout = options.query.timeout,
@@ -353,7 +377,10 @@ void Session::continue_fetch() {
     send_summary(result);
     transaction_->result_bytes -= result.byte_size;
     transaction_->results.erase(fetch_->query_id);
-    if (!transaction_->is_explicit) transaction_.reset();
+    if (!transaction_->is_explicit) {
+      transaction_.reset();
+      uncommitted_epoch_.reset();
+    }
   }
   fetch_.reset();
 }
@@ -435,7 +462,7 @@ void Session::send_failure(const Error& error, bool has_timed_out) {
     writer.write_string("message");
     writer.write_string(fmt::format("{}: {}", get_error_name(error.code), error.message));
   });
-  transaction_.reset();
+  abandon_transaction();
   state_ = is_authenticated() ? State::kFailed : State::kClosed;
 }
 

@@ -50,9 +50,8 @@ struct SessionState {
 class Session : public std::enable_shared_from_this<Session> {
  public:
   // `transport` outlives the session, which is owned by a std::shared_ptr.
-  Session(const Services& services, Transport& transport)
-      : services_(services), transport_(transport) {}
-  ~Session() { QueryFrontend::close_session(*gateway_session_); }
+  Session(const Services& services, Transport& transport);
+  ~Session();
 
   // Makes progress until the input runs out, the output is full or an operation is pending.
   // Returns the number of bytes consumed.
@@ -127,6 +126,11 @@ class Session : public std::enable_shared_from_this<Session> {
   void begin_fetch(const Value& extra, bool is_discard);
   void fetch_routing_table(const Value& extra);
 
+  // Ends any transaction without a bookmark, and replies once no gateway reads before its epoch.
+  void roll_back_transaction();
+  // The same for a client that awaits no reply.
+  void abandon_transaction();
+
   Status authorize_read() const;
   void handle_query_response(Result<QueryResponse> response);
   void continue_fetch();
@@ -153,6 +157,8 @@ class Session : public std::enable_shared_from_this<Session> {
   std::size_t scanned_input_bytes_ = 0;  // Whole messages, none of which is RESET.
   std::string outgoing_message_;
   std::optional<Transaction> transaction_;
+  // The unclosed epoch that the last transaction has read, until a bookmark or a rollback.
+  std::optional<Epoch> uncommitted_epoch_;
   std::optional<Fetch> fetch_;
 };
 

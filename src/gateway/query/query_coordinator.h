@@ -41,6 +41,8 @@ class QueryCoordinator {
   void begin_synchronization(Request& request, MonotonicTime now);
   // Whether the view may lack a closed epoch that the client has already seen.
   bool is_view_behind(const Request& request, MonotonicTime now) const;
+  // The oldest epoch that the request's session may read.
+  Epoch compute_session_epoch(const Request& request, MonotonicTime now) const;
   // Starts or fails the request and returns true, or returns false if it must wait.
   bool try_start_request(std::uint64_t id, Request& request, MonotonicTime now);
   void compile_statements(std::uint64_t id, Request& request, const CatalogPtr& catalog);
@@ -84,6 +86,7 @@ class QueryCoordinator {
   ClusterView& view_;
   FreshnessMonitor& freshness_;
   const ReadDispatcher& dispatcher_;
+  const std::atomic<Epoch>& uncommitted_epoch_;
   QueryMetrics& metrics_;
   PlanCache plan_cache_;
   PlanCompiler compiler_{loop_, plan_cache_};

@@ -71,6 +71,10 @@ class ReadDispatcher {
                                    const LocalPayloadHandler* local_handler = nullptr);
   // Does nothing if the read has ended.
   void cancel_read(std::uint64_t read_id);
+  // Whether the sequencers report that all replicas of `partition` are down.
+  bool is_partition_down(PartitionId partition) const {
+    return down_partitions_.contains(partition);
+  }
   // The read's partition, if it is outstanding and no replica answers.
   std::optional<PartitionId> find_stalled_partition(std::uint64_t read_id) const;
 

@@ -25,6 +25,10 @@ class Session {
   void require_synchronization() { needs_synchronization_ = true; }
   bool needs_synchronization() const { return needs_synchronization_; }
 
+  // The client spreads its sessions over a pool of connections, as Bolt drivers do.
+  void mark_pooled() { is_pooled_ = true; }
+  bool is_pooled() const { return is_pooled_; }
+
   void begin_request(Epoch epoch) {
     GRAPH_CHECK(epoch >= get_min_epoch(), "a session reads epoch {} after epoch {}", epoch,
                 get_min_epoch());
@@ -73,6 +77,7 @@ class Session {
   std::uint64_t last_request_id_ = 0;
   Duration last_timeout_{};
   bool needs_synchronization_ = false;
+  bool is_pooled_ = false;
   bool is_closed_ = false;
 };
 

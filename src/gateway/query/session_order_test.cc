@@ -194,5 +194,49 @@ TEST(SessionOrderTest, GatewayWithoutALeaderLearnsTheClosedEpochFromAnotherGatew
             cluster.closed_epoch);
 }
 
+class UncommittedEpochTest : public testing::Test {
+ protected:
+  UncommittedEpochTest() {
+    cluster.is_closing = false;
+    epoch = cluster.commit_epoch({{"orders", 1}});
+    cluster.run_for(2s);
+  }
+
+  void announce_epoch() {
+    bool is_announced = false;
+    gateway.get_frontend().announce_uncommitted_epoch(epoch, [&] { is_announced = true; });
+    ASSERT_TRUE(cluster.simulator.scheduler.run_until([&] { return is_announced; }, 3s));
+  }
+  Epoch read_pooled_epoch() {
+    const SessionPtr session = create_client_session();
+    session->mark_pooled();
+    Outcome<QueryResponse> outcome;
+    gateway.get_frontend().execute_queries({{{"RETURN 1"}}, {}, session},
+                                           outcome.make_callback(cluster));
+    return outcome.wait_for_result(cluster)->label.epoch;
+  }
+
+  FakeCluster cluster;
+  Gateway& gateway = cluster.start_gateway();
+  Epoch epoch;
+};
+
+TEST_F(UncommittedEpochTest, BindsOnlyPooledSessionsAlsoWithoutALeader) {
+  EXPECT_LT(read_pooled_epoch(), epoch);
+  announce_epoch();
+  EXPECT_EQ(read_pooled_epoch(), epoch);
+  EXPECT_LT(read_epoch(cluster, gateway), epoch);
+  cluster.hint.leader.reset();
+  cluster.run_for(3s);
+  EXPECT_EQ(read_pooled_epoch(), epoch);
+}
+
+TEST_F(UncommittedEpochTest, DoesNotStopTheQueriesOfAPartitionThatLacksIt) {
+  cluster.health.stalled_partitions = {{PartitionId(0), cluster.closed_epoch}};
+  cluster.run_for(100ms);
+  announce_epoch();
+  EXPECT_EQ(read_pooled_epoch(), cluster.closed_epoch);
+}
+
 }  // namespace
 }  // namespace epochgraph

@@ -12,22 +12,66 @@ constexpr Duration kAnnouncementLifetime = 2s;
 
 GatewayDirectory::GatewayDirectory(const ServerContext& context, ClusterFollower& follower,
                                    const FreshnessMonitor& freshness,
+                                   std::atomic<Epoch>& uncommitted_epoch,
                                    absl::AnyInvocable<bool() const> is_ready)
     : context_(context),
+      follower_(follower),
       view_(follower.get_view()),
       freshness_(freshness),
+      uncommitted_epoch_(uncommitted_epoch),
       is_ready_(std::move(is_ready)) {
   context.messenger.register_handler<ReadinessAnnouncement>(
       [this, &follower](ServerId sender, ReadinessAnnouncement announcement) {
-        peers_[sender] = {announcement.is_ready, context_.loop.get_time()};
+        const Epoch epoch =
+            announcement.uncommitted_epoch.value.value_or(announcement.closed_epoch);
+        peers_[sender] = {announcement.is_ready, context_.loop.get_time(), epoch};
+        if (announcement.uncommitted_epoch.value) raise_uncommitted_epoch(epoch);
         follower.record_closed_epoch(announcement.closed_epoch);
-        if (!announcement.needs_reply) return;
-        context_.messenger.send_message(
-            sender,
-            ReadinessAnnouncement{is_ready_(), false, view_.get_timeline().get_closed_epoch()});
+        if (announcement.needs_reply) send_announcement(sender, is_ready_(), false);
+        complete_waiters();
       });
   context.messenger.register_connection_loss_handler([this](ServerId peer) { peers_.erase(peer); });
-  follower.get_view().add_listener([this] { announce_if_due(); });
+  follower.get_view().add_listener([this] {
+    announce_if_due();
+    complete_waiters();
+  });
+}
+
+void GatewayDirectory::announce_uncommitted_epoch(Epoch epoch, Task callback) {
+  raise_uncommitted_epoch(epoch);
+  if (!can_announce_uncommitted_epoch()) return callback();
+  for (const auto& [id, peer] : peers_) {
+    if (peer.known_epoch < epoch) send_announcement(id, is_ready_(), true);
+  }
+  waiters_.push_back({epoch, std::move(callback)});
+  complete_waiters();
+}
+
+void GatewayDirectory::raise_uncommitted_epoch(Epoch epoch) {
+  uncommitted_epoch_ = std::max(uncommitted_epoch_.load(), epoch);
+}
+
+bool GatewayDirectory::can_announce_uncommitted_epoch() const {
+  return follower_.get_cluster_version() >= kFifthClusterVersion;
+}
+
+void GatewayDirectory::complete_waiters() {
+  if (waiters_.empty()) return;
+  Epoch confirmed_epoch = uncommitted_epoch_;
+  for (const auto& [id, is_ready] : list_running_peers())
+    confirmed_epoch = std::min(confirmed_epoch, peers_.at(id).known_epoch);
+  for (Waiter& waiter : std::exchange(waiters_, {}))
+    waiter.epoch <= confirmed_epoch ? waiter.callback() : waiters_.push_back(std::move(waiter));
+}
+
+void GatewayDirectory::send_announcement(ServerId peer, bool is_ready, bool needs_reply) const {
+  ReadinessAnnouncement announcement{is_ready, needs_reply,
+                                     view_.get_timeline().get_closed_epoch()};
+  if (const Epoch epoch = uncommitted_epoch_;
+      epoch > announcement.closed_epoch && can_announce_uncommitted_epoch()) {
+    announcement.uncommitted_epoch.value = epoch;
+  }
+  context_.messenger.send_message(peer, announcement);
 }
 
 void GatewayDirectory::announce_if_due() {
@@ -38,9 +82,7 @@ void GatewayDirectory::announce_if_due() {
   const ReadinessMap peers = list_running_peers();
   for (const ServerDescriptor& server : view_.get_topology().servers) {
     if (!server.is_gateway || server.id == context_.server_id) continue;
-    context_.messenger.send_message(server.id,
-                                    ReadinessAnnouncement{is_ready, !peers.contains(server.id),
-                                                          view_.get_timeline().get_closed_epoch()});
+    send_announcement(server.id, is_ready, !peers.contains(server.id));
   }
 }
 

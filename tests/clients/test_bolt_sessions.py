@@ -1,0 +1,70 @@
+"""The epochs of one driver session, whose uncommitted transactions give it no bookmark."""
+
+import signal
+import subprocess
+from typing import Callable
+
+import pytest
+
+from clients.test_bolt import DIRECTORY
+from harness.client import wait_until
+from harness.cluster import Cluster
+
+# A driver for each URL stands for one whose pool has a connection to each gateway. It prints the
+# epochs of a transaction that ends with the given statement, and of the next transaction.
+SCRIPT = """
+const neo4j = require("neo4j-driver");
+const [ending, metadata, token, ...urls] = process.argv.slice(1);
+const [first, second] = urls.map((url) => neo4j.driver(url, neo4j.auth.bearer(token)));
+const printEpoch = async (runner) =>
+  console.log(`${(await runner.run("RETURN epochgraph.epoch()")).records[0].get(0)}`);
+(async () => {
+  const session = first.session();
+  const transaction = session.beginTransaction({ metadata: JSON.parse(metadata) });
+  await printEpoch(transaction);
+  await (ending === "rollback" ? transaction.rollback() : transaction.run(ending).catch(() => {}));
+  await session.close();
+  await printEpoch(second.session({ bookmarks: session.lastBookmarks() }));
+  process.exit();
+})();
+"""
+
+
+def list_urls(cluster: Cluster) -> list[str]:
+    return [f"bolt://{node['bolt']}" for node in cluster.get_nodes("gateway")]
+
+
+def read_session_epochs(
+    urls: list[str], ending: str, metadata: str = "{}", token: str = ""
+) -> list[int]:
+    command = ["node", "-e", SCRIPT, ending, metadata, token, *urls]
+    return list(map(int, subprocess.check_output(command, cwd=DIRECTORY, timeout=60).split()))
+
+
+@pytest.mark.parametrize("down_count", [2, 3])
+def test_next_transaction_follows_an_uncommitted_unclosed_epoch(
+    start_cluster: Callable[..., Cluster], down_count: int
+) -> None:
+    cluster = start_cluster(partitions=1, storage_nodes=3, sequencers=1, gateways=2)
+    storage_ids = [node["id"] for node in cluster.get_nodes("storage")]
+    cluster.signal_nodes(storage_ids[:down_count], signal.SIGKILL)
+    client = cluster.create_client()
+    wait_until(lambda: client.get_status()["blocking_partition"] == 0, "stalled partition")
+    for ending in ("rollback", "RETURN 1 / 0"):
+        first_epoch, next_epoch = read_session_epochs(
+            list_urls(cluster), ending, '{"max_staleness_ms": 0}'
+        )
+        assert next_epoch >= first_epoch > client.post_query("RETURN 1").body["epoch"]
+
+
+def test_transactions_continue_without_most_sequencers(
+    start_cluster: Callable[..., Cluster]
+) -> None:
+    cluster = start_cluster(partitions=1, replicas=1, gateways=2)
+    read_session_epochs(list_urls(cluster), "rollback")
+    sequencer_ids = [node["id"] for node in cluster.get_nodes("sequencer")]
+    cluster.signal_nodes(sequencer_ids[:2], signal.SIGKILL)
+    client = cluster.create_client()
+    wait_until(lambda: client.send_request("GET", "/readyz").status != 200, "unready gateway")
+    first_epoch, next_epoch = read_session_epochs(list_urls(cluster), "rollback")
+    assert next_epoch >= first_epoch
