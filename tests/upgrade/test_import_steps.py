@@ -2,6 +2,8 @@
 
 import json
 import subprocess
+from concurrent.futures import ThreadPoolExecutor
+from functools import partial
 from pathlib import Path
 from typing import Callable, Iterator
 
@@ -180,6 +182,35 @@ def test_exports_between_releases(
     for directory in (old_export, new_export):
         target.run_command("import", "--force", "--from", directory)
         assert target.client.fetch_rows("MATCH ()-[e:E]->() RETURN e.end") == [[None]]
+
+
+def test_sharded_import_with_keys_needs_upgraded_gateways(
+    select_binary: Callable[[Path], None], start_cluster: Callable[..., Cluster]  # noqa: F811
+) -> None:
+    upgrade = Upgrade(start_cluster(**SMALL_LAYOUT))
+    add_edge_type(upgrade, "KEYED")
+    path = upgrade.write_file("edges.csv", "from,to,key\n1,2,1\n2,3,2\n")
+    arguments = [
+        "import",
+        "--edges",
+        f"KEYED:Payer:Payer={path}",
+        "--id-from=key",
+        "--shard-count=2",
+    ]
+
+    def run_shards() -> list[subprocess.CompletedProcess]:
+        with ThreadPoolExecutor() as executor:
+            run_shard = partial(upgrade.run_command, *arguments, "--shard-index", check=False)
+            return list(executor.map(run_shard, range(2)))
+
+    select_binary(BINARY)
+    assert all(result.returncode == 1 for result in run_shards())
+    upgrade.run_command("import", "--abort", check=False)
+    for node in upgrade.cluster.get_nodes("gateway"):
+        restart_node(upgrade.cluster, node["id"])
+    for result in run_shards():
+        assert result.returncode == 0, result.stderr
+    assert count_edges(upgrade, "KEYED") == 2
 
 
 def test_old_import_after_a_rollback(

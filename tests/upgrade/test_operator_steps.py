@@ -80,7 +80,9 @@ def test_recovery_and_restore_of_the_release(
     ]
     arguments = ["backup", "recover", *directories, "--to", tmp_path / "recovered"]
     assert "--missing" in run_command(*arguments, check=False).stderr
-    run_command(*arguments, "--missing", missing_node["id"])
+    arguments += ["--missing", missing_node["id"]]
+    assert "2 to 5" in run_command(*arguments, "--position=events=5", check=False).stderr
+    run_command(*arguments)
     target = Upgrade(start_cluster(**SMALL_LAYOUT))
     target.extend_schema(Replaced={"id": "int"})
     query_set = {"queries": [{"query": "MATCH (r:Replaced) RETURN r"}]}

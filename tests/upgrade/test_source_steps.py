@@ -5,11 +5,14 @@ from functools import partial
 from http.server import HTTPServer
 from typing import Callable, Iterator
 
+from cluster.kafka.test_kafka_protocol import append_person
+from cluster.kafka.test_kafka_recovery import EXPIRY_CAUSE, START_MS, make_timed_log
 from cluster.kafka.test_kafka_registry import PASSWORD, encode_message, registry  # noqa: F401
 from harness.cluster import Cluster
 from harness.events import upsert_node
 from harness.kafka_mock import MockKafka
-from harness.kafka_source import Source
+from harness.kafka_source import Source, wait_until_fresh
+from harness.scripted_broker import PartitionLog, ScriptedBroker
 from upgrade.steps import SMALL_LAYOUT, Upgrade, list_steps, run_upgrade
 
 
@@ -53,6 +56,53 @@ def step_outdated_command(upgrade: Upgrade) -> Iterator[None]:
     assert upgrade.client.send_request("DELETE", path).status == 400
     yield
     assert upgrade.client.send_request("DELETE", path).error_code == "SEQUENCE_CONFLICT"
+
+
+def start_compacted_topic(upgrade: Upgrade, name: str, log: PartitionLog) -> ScriptedBroker:
+    upgrade.extend_schema(Person={"id": "int"})
+    broker = upgrade.resources.enter_context(ScriptedBroker(name))
+    broker.cleanup_policy = "compact"
+    broker.partitions.append(log)
+    return broker
+
+
+def step_compacted_offset(upgrade: Upgrade) -> Iterator[None]:
+    logs = {name: PartitionLog() for name in ("current", "behind")}
+    brokers = {name: start_compacted_topic(upgrade, name, log) for name, log in logs.items()}
+
+    def get_source(name: str) -> Source:
+        return Source(upgrade.client, name, brokers[name].brokers)
+
+    for name, log in logs.items():
+        append_person(log, 1)
+        get_source(name).put_definition(allow_compaction=[])
+        get_source(name).wait_for_offsets([1])
+    wait_until_fresh(upgrade.client)
+    get_source("behind").delete_definition()
+    yield
+    wait_until_fresh(upgrade.client)
+    for name, log in logs.items():
+        with brokers[name].lock:
+            log.batches.append(b"")
+            append_person(log, 2)
+    get_source("current").wait_for_offsets([3])
+    source = get_source("behind")
+    source.put_definition(allow_compaction=[])
+    source.wait_for_state("halted", EXPIRY_CAUSE)
+    source.put_definition(allow_compaction=[], start={"0": 2})
+    source.wait_for_offsets([3])
+
+
+def step_start_time_in_a_compacted_part(upgrade: Upgrade) -> Iterator[None]:
+    log = make_timed_log([START_MS - 9, None, START_MS + 9], 0)
+    brokers = start_compacted_topic(upgrade, "timed", log).brokers
+    fields = {"topic": "timed", "start": {"timestamp": START_MS}}
+    Source(upgrade.client, "old", brokers).put_definition(**fields)
+    yield
+    source = Source(upgrade.client, "new", brokers)
+    assert "no record at offset 1" in str(source.send_definition(**fields).body)
+    source.put_definition(**fields | {"start": {"0": 2}})
+    source.wait_for_offsets([3])
 
 
 def test_source_steps(
