@@ -4,6 +4,7 @@ import json
 from pathlib import Path
 from typing import Callable, Iterator
 
+from cluster.backup.test_restored_contents import format_labels_only
 from cluster.test_clock import HOUR_S, get_time_ms, reboot_sequencers
 from harness.client import wait_until
 from harness.cluster import BINARY, Cluster, run_command
@@ -48,6 +49,23 @@ def step_ttl_change_at_an_unconfirmed_time(upgrade: Upgrade) -> Iterator[None]:
 
 def test_operator_steps(start_cluster: Callable[..., Cluster]) -> None:
     run_upgrade(start_cluster, list_steps(globals()))
+
+
+def test_schema_whose_stored_form_exceeds_the_limit(start_cluster: Callable[..., Cluster]) -> None:
+    def step_large_schema(upgrade: Upgrade) -> Iterator[None]:
+        text = format_labels_only(2**20)
+        upgrade.client.send_request("PUT", "/v1/schema", text).get_success_body()
+        yield
+        upgrade.client.send_request("PUT", "/v1/schema", text).get_success_body()
+        target = Upgrade(start_cluster(**SMALL_LAYOUT))
+        assert "default fields" in str(target.client.send_request("PUT", "/v1/schema", text).body)
+        backup_directory = upgrade.cluster.directory.parent / "backup"
+        upgrade.run_command("backup", "--to", backup_directory)
+        target.run_command("restore", "--from", backup_directory)
+        replies = [each.client.send_request("GET", "/v1/schema") for each in (upgrade, target)]
+        assert replies[0].get_success_body() == replies[1].get_success_body()
+
+    run_upgrade(start_cluster, [step_large_schema], **SMALL_LAYOUT)
 
 
 def test_new_command_line_drops_a_property_on_the_release(
