@@ -1,7 +1,9 @@
 #include "server/worker_balancer.h"
 
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 
+#include "base/shared_latch.h"
 #include "config/cluster_layout.h"
 #include "server/thread_counts.h"
 
@@ -78,6 +80,15 @@ TEST(ThreadCountsTest, ServersOfAHostShareItsCpus) {
   EXPECT_EQ(count_workers({{"a"}, {"b"}, {"c"}}, 8), 6);
   EXPECT_EQ(count_workers({{"127.0.0.1"}, {"127.0.0.2"}, {"127.0.0.3"}}, 8), 0);
   EXPECT_EQ(count_workers({{"127.0.0.1"}, {"127.0.0.2"}, {"127.0.0.3"}}, 32), 7);
+}
+
+// An expected failure: CRASH-101. The first thread without a reader slot aborts the process.
+TEST(ThreadCountsTest, EveryThreadOfALargeHostHasAReaderSlot) {
+  const std::vector<HostDescriptor> hosts{{"a"}, {"b"}, {"c"}};
+  const ClusterConfig config = get_or_throw(plan_deployment({}, hosts));
+  const ThreadCounts counts = choose_thread_counts(config, config.nodes.back(), {}, 384);
+  const std::size_t thread_count = counts.worker_count + counts.compute_count;
+  EXPECT_NONFATAL_FAILURE(EXPECT_LT(thread_count, kMaxReaderThreadCount), "thread_count");
 }
 
 }  // namespace

@@ -2,27 +2,15 @@
 
 import signal
 import time
-import uuid
 from concurrent.futures import ThreadPoolExecutor
 
-from harness.client import Reply, wait_until
-from harness.cluster import Cluster
+from harness.checkouts import post_checkout
+from harness.client import wait_until
 from harness.events import delete_node, upsert_node
 from harness.markers import BugIsPresent, expect_bug
 from harness.memory_limits import compute_limit_bytes, read_memory_bytes, set_memory_limit
 
 SCHEMA = {"nodes": {"Card": {"id": "int"}}}
-
-
-def post_checkout(cluster: Cluster, event: dict, timeout_ms: int) -> Reply:
-    request = {
-        "queries": [{"query": "RETURN 1"}],
-        "events": [event],
-        "request_id": str(uuid.uuid4()),
-        "request_time": time.time_ns() // 1_000_000,
-        "timeout_ms": timeout_ms,
-    }
-    return cluster.create_client().send_request("POST", "/v1/queries", request)
 
 
 @expect_bug("PROMISE-151", is_race=True)

@@ -1,0 +1,93 @@
+"""Open bugs of a gateway's memory."""
+
+import itertools
+import re
+import time
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
+
+import pytest
+
+from harness.client import wait_until
+from harness.cluster import is_process_running
+from harness.commands import start_command
+from harness.events import upsert_node
+from harness.markers import BugIsPresent, expect_bug
+from harness.memory_limits import restart_with_limit
+
+SCHEMA = {
+    "nodes": {"Card": {"id": "int", "props": {"note": "string"}}},
+    "edges": {"LINKED": {"endpoints": [["Card", "Card"]]}},
+}
+
+
+@expect_bug("CRASH-89", is_race=True)
+def test_bulk_load_of_short_rows_does_not_abort_the_gateway(
+    start_small_cluster, tmp_path: Path
+) -> None:
+    cluster = start_small_cluster({"worker_threads": 0}, partitions=2)
+    cluster.create_client().put_schema(SCHEMA)
+    gateway_id = cluster.get_nodes("gateway")[0]["id"]
+    restart_with_limit(cluster, gateway_id, 256 << 20)
+    wait_until(lambda: cluster.create_client().post_query("RETURN 1").status == 200, "gateway")
+    pid = cluster.get_node(gateway_id)["pid"]
+    rows = "".join(f"{index * 7919 % 100_003},{index % 99_991}\n" for index in range(2_500_000))
+    (tmp_path / "linked.csv").write_text("from,to\n" + rows)
+    flags = ["--url", cluster.get_url(), "--edges", f"LINKED:Card:Card={tmp_path}/linked.csv"]
+    with start_command("import", "--threads", 4, *flags) as loader:
+        deadline = time.monotonic() + 10
+        while loader.poll() is None and is_process_running(pid) and time.monotonic() < deadline:
+            time.sleep(0.05)
+        loader.kill()
+    (tmp_path / "linked.csv").unlink()
+    cluster.stop_nodes()
+    log_path = cluster.directory / f"logs/{gateway_id}.log"
+    if "std::bad_alloc" in (log_text := log_path.read_text(errors="replace")):
+        log_path.unlink()  # Only other crashes fail the teardown.
+        raise BugIsPresent(log_text[-500:])
+
+
+def count_collapsible_bytes(pid: int) -> int:
+    """The absent bytes of the partly resident 2 MiB ranges that have MADV_HUGEPAGE."""
+    smaps = Path(f"/proc/{pid}/smaps").read_text()
+    absent_page_count = 0
+    with open(f"/proc/{pid}/pagemap", "rb", buffering=0) as page_map:
+        for begin, end, flags in re.findall(r"^(\w+)-(\w+) .*?^VmFlags:(.*?)$", smaps, re.M | re.S):
+            if "hg" not in flags.split():
+                continue
+            for range_index in range(-(-int(begin, 16) >> 21), int(end, 16) >> 21):
+                page_map.seek(range_index * 512 * 8)
+                # Bit 63 of a page's entry is set if it is resident.
+                resident_count = sum(byte >> 7 for byte in page_map.read(512 * 8)[7::8])
+                absent_page_count += -resident_count % 512
+    return absent_page_count * 4096
+
+
+@expect_bug("CRASH-91", is_race=True)
+def test_freed_heap_is_not_left_to_khugepaged(start_small_cluster) -> None:
+    if not Path("/sys/kernel/mm/transparent_hugepage").exists():
+        pytest.skip("the kernel has no transparent huge pages")
+    # A process with the storage role releases free pages after 1 s instead of 10 s.
+    cluster = start_small_cluster({"worker_threads": 1}, colocate_gateways=True)
+    client = cluster.create_client()
+    client.put_schema(SCHEMA)
+    client.append_events(
+        upsert_node(("Card", index), note=f"{index:01000}") for index in range(40_000)
+    )
+    pid = cluster.get_nodes("gateway")[0]["pid"]
+    initial_bytes = count_collapsible_bytes(pid)
+    query = (
+        "MATCH (c:Card) WITH collect([c.note + 'x', c.note + 'y', c.id]) AS rows RETURN size(rows)"
+    )
+    with ThreadPoolExecutor() as executor:
+        future = executor.submit(cluster.create_client().fetch_rows, query, timeout_ms=50_000)
+        # The cached plans of these texts keep some pages of the large query's ranges resident.
+        for index in itertools.takewhile(lambda _: not future.done(), itertools.count()):
+            client.post_query(f"RETURN 1 AS column{index}")
+        future.result()
+    # khugepaged takes minutes to reach the process, so this counts what it would make resident.
+    for index in range(16):
+        client.post_query(f"RETURN {index}")
+        time.sleep(0.5)
+        if (growth_bytes := count_collapsible_bytes(pid) - initial_bytes) > 32 << 20:
+            raise BugIsPresent(f"khugepaged can make {growth_bytes} freed bytes resident")
