@@ -20,7 +20,7 @@ FUZZ_TARGET(input) {
   const CsvOptions options;
   std::string events;
   const Result<std::uint64_t> row_count = catch_error([&] {
-    const CsvEventMapping mapping({.path = "input", .name = "A"}, schema, options, input);
+    const CsvEventMapping mapping({.path = "input", .name = "A"}, schema, options, {input, true});
     return mapping.convert_block({std::string(input.substr(mapping.get_header().get_size()))}, 1,
                                  events, nullptr, nullptr);
   });
