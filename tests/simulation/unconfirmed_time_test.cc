@@ -215,11 +215,9 @@ TEST_P(SuppressionTimeTest, StepOfRunningClocksShortensNoLaterSuppression) {
 
 TEST_P(SuppressionTimeTest, LaterGapDoesNotPostponeASuppression) {
   suppress_node(-10, "PT1S");
-  // Without a confirmation, the first gap ends by a correction of the clocks.
-  const Duration clock_error = GetParam() ? Duration() : Duration(1h);
-  cut_power(GetParam() ? Duration(20min) : Duration(), clock_error);
+  cut_power(GetParam() ? 20min : 2min);
   suppress_node(-11, "PT1H");
-  GetParam() ? submit_command(ConfirmTime{get_true_time()}) : set_clock_error(0s);
+  submit_command(ConfirmTime{get_true_time()});
   run_for(2s);
   cut_power(58min);
   submit_command(ConfirmTime{get_true_time()});
@@ -227,6 +225,20 @@ TEST_P(SuppressionTimeTest, LaterGapDoesNotPostponeASuppression) {
   EXPECT_TRUE(is_upsert_suppressed(-11));
   run_for(20s);
   EXPECT_FALSE(is_upsert_suppressed(-11));
+}
+
+TEST_P(SuppressionTimeTest, GapThatDisappearsAndReturnsShortensNoSuppression) {
+  suppress_node(-10, "PT1S");
+  cut_power(2h);
+  suppress_node(-11, "PT1H");
+  set_clock_error(-2h);
+  run_for(GetParam() ? 1s : 40s);
+  set_clock_error(0s);
+  run_for(5s);
+  submit_command(ConfirmTime{get_true_time()});
+  run_for(40s);
+  EXPECT_EQ(check_reads().time_offset_ms, 0);
+  EXPECT_TRUE(is_upsert_suppressed(-11));
 }
 
 INSTANTIATE_TEST_SUITE_P(Variants, SuppressionTimeTest, testing::Bool());

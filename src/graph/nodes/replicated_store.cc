@@ -26,6 +26,16 @@ bool read_change(ByteReader& records, const ReplicatedEpoch& next, Record& recor
   return changes_replicated_values(record, *next.catalog);
 }
 
+// True if epoch time has crossed the whole gap in a step that only an operator can cause. A gap
+// that ends otherwise may return, because the clocks that ended it may be wrong.
+bool confirms_gap(const Catalog& previous, const Catalog& next) {
+  constexpr std::int64_t kMaxAdoptedStepMs = 65'000;
+  constexpr std::int64_t kMaxPendingMarginMs = 5'000;  // By which pending_gap_ms exceeds the gap.
+  const std::int64_t step_ms = next.confirmed_gap_ms - previous.confirmed_gap_ms;
+  return next.cluster_version >= kFifthClusterVersion && next.pending_gap_ms == 0 &&
+         step_ms > kMaxAdoptedStepMs && step_ms >= previous.pending_gap_ms - kMaxPendingMarginMs;
+}
+
 }  // namespace
 
 ReplicatedStore::ReplicatedStore(CatalogPtr catalog, Epoch epoch)
@@ -138,6 +148,7 @@ bool ReplicatedStore::apply_slice(ReplicatedEpoch& next, WorkBudget& budget) {
                 next.epoch, open_epoch_);
     open_epoch_ = next.epoch;
     change_count_ = freed_count_ = removed_suppression_count_ = 0;
+    is_gap_confirmed_ = confirms_gap(*catalog_, *next.catalog);
     if (std::exchange(catalog_, next.catalog) != next.catalog) update_periods();
   }
   Record record;
@@ -160,12 +171,13 @@ bool ReplicatedStore::apply_slice(ReplicatedEpoch& next, WorkBudget& budget) {
     if (budget <= 0) return false;
     remove_suppression(*ended, budget);
   }
-  while (removed_suppression_count_ < max_freed_count && has_settled_relative_deadline()) {
+  // The relative deadlines become absolute, so that no later gap postpones them.
+  while (is_gap_confirmed_ && !suppressions_.empty() &&
+         suppressions_.begin()->deadline < kMinTimestampMs) {
     if (budget <= 0) return false;
     const auto [stored_deadline, key] = suppressions_.extract(suppressions_.begin()).value();
     const SuppressionTime time{next.timestamp, catalog_->confirmed_gap_ms};
     store_deadline(key, time.resolve_deadline(stored_deadline), budget);
-    ++removed_suppression_count_;
   }
   while (freed_count_ < max_freed_count && has_garbage()) {
     if (budget <= 0) return false;
@@ -284,11 +296,6 @@ std::optional<Suppression> ReplicatedStore::find_ended_suppression(
     if (first != suppressions_.end() && !time.precedes_deadline(first->deadline)) return *first;
   }
   return std::nullopt;
-}
-
-bool ReplicatedStore::has_settled_relative_deadline() const {
-  return catalog_->cluster_version >= kFifthClusterVersion && catalog_->pending_gap_ms == 0 &&
-         !suppressions_.empty() && suppressions_.begin()->deadline < kMinTimestampMs;
 }
 
 void ReplicatedStore::remove_suppression(const Suppression& suppression, WorkBudget& budget) {

@@ -96,9 +96,6 @@ class ReplicatedStore {
   void add_suppression(const Record& record, const SuppressionTime& time, WorkBudget& budget);
   void store_deadline(const NodeKey& key, std::int64_t stored_deadline, WorkBudget& budget);
   std::optional<Suppression> find_ended_suppression(const SuppressionTime& time) const;
-  // True if the first deadline is relative, although its gap has ended. It then becomes absolute,
-  // so that no later gap postpones it.
-  bool has_settled_relative_deadline() const;
   void remove_suppression(const Suppression& suppression, WorkBudget& budget);
   bool has_garbage() const;
   void free_garbage(WorkBudget& budget);
@@ -115,7 +112,8 @@ class ReplicatedStore {
   std::uint64_t freed_count_ = 0;   // The versions that `open_epoch_` has freed.
   absl::btree_map<Epoch, std::size_t> pin_counts_;
   absl::btree_set<Suppression> suppressions_;    // The stored finite deadlines of `open_epoch_`.
-  std::uint64_t removed_suppression_count_ = 0;  // Or made absolute, by `open_epoch_`.
+  std::uint64_t removed_suppression_count_ = 0;  // By `open_epoch_`.
+  bool is_gap_confirmed_ = false;                // By `open_epoch_`.
   PropertyMerger merger_;
 };
 
