@@ -584,6 +584,22 @@ TEST(EpochClockTest, FrequentEpochsDoNotOutrunTheClocks) {
   }
 }
 
+TEST(EpochClockTest, NewLeaderKeepsAGapThatTheRunningVotersDoNotExclude) {
+  constexpr TimestampMs kTime = SimulatedLoop::kStartWallTime;
+  for (const std::int64_t gap_ms : {8h / 1ms, -5min / 1ms, std::int64_t{0}}) {
+    EpochClock clock;
+    clock.set_timestamp(kTime);
+    // One voter shows the gap, one shows epoch time, and the third is down.
+    const GroupTime group{kTime, kTime, kTime, kTime + std::min<std::int64_t>(gap_ms, 0),
+                          kTime + std::max<std::int64_t>(gap_ms, 0)};
+    for (const Duration elapsed : {0ms, 5ms}) {
+      clock.advance_timestamp(group, 0, MonotonicTime(elapsed), {.is_unconfirmed = true});
+      EXPECT_EQ(clock.get_state().is_unconfirmed, gap_ms != 0) << gap_ms;
+      EXPECT_LT(std::abs(clock.get_gap_ms() - gap_ms), 10) << gap_ms;
+    }
+  }
+}
+
 TEST(ClockFilterTest, FollowsDriftButNotARunawayClock) {
   for (const auto& [speed_percent, expected_offset_ms] :
        {std::pair(110, 1000), {90, -1000}, {1000, 0}}) {

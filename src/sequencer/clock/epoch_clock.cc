@@ -34,6 +34,20 @@ TimeState make_unconfirmed_state(const TimeState& previous, std::int64_t gap_ms,
   return {.is_unconfirmed = true, .offset_ms = offset_ms, .last_offset_ms = offset_ms};
 }
 
+// For a new leader, if the gap gives no offset, so that the log does not have its size. The gap
+// continues unless the running voters exclude it.
+TimestampMs estimate_unlogged_wall_time(const GroupTime& group, const TimeState& previous,
+                                        TimestampMs timestamp) {
+  if (!group.is_majority_running()) return group.majority_wall_time;
+  for (const TimestampMs time :
+       {group.majority_wall_time, group.max_wall_time, group.min_wall_time}) {
+    const std::int64_t gap_ms = time - timestamp;
+    if (gap_ms < -kMinLargeStepMs || gap_ms > previous.last_offset_ms + kMaxOffsetIncreaseMs)
+      return time;
+  }
+  return group.majority_wall_time;
+}
+
 Error make_early_expiry_error(std::int64_t lead_ms, const EdgeTypeDefinition& type) {
   return make_error(ErrorCode::kUnavailable,
                     "epoch time is {} s ahead of most sequencers' clocks, so new {} edges would "
@@ -48,8 +62,9 @@ Error make_early_expiry_error(std::int64_t lead_ms, const EdgeTypeDefinition& ty
 // unconfirmed, the estimate therefore changes only as far as the running voters prove it wrong.
 TimestampMs EpochClock::estimate_wall_time(const GroupTime& group, const TimeState& previous,
                                            MonotonicTime now) const {
-  if (!previous.is_unconfirmed || (previous.offset_ms == 0 && !advance_time_))
-    return group.majority_wall_time;
+  if (!previous.is_unconfirmed) return group.majority_wall_time;
+  if (previous.offset_ms == 0 && !advance_time_)
+    return estimate_unlogged_wall_time(group, previous, timestamp_);
   const std::int64_t gap_ms = previous.offset_ms > 0 ? previous.offset_ms : -lead_ms_;
   const std::int64_t elapsed_ms =
       now.time_since_epoch() / 1ms - advance_time_.value_or(now).time_since_epoch() / 1ms;
