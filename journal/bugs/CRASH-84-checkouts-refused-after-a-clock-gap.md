@@ -23,6 +23,9 @@ new id with such a time. Which times it accepts, and when it forgets an id, are 
 The new simulation found two more forms. A leader that had sealed nothing for over 30 s compared requests with its last epoch, and now seals first.
 In a cluster without a snapshot, the first epoch after a power cut has no offset, so no probe confirms it.
 
+**A fault of the first fix.** `backup recover` took the present from its own machine. A model tester of the clocks showed that a clock a year ahead then stopped the restored cluster's checkouts for a year.
+The command now writes that bound as a last part `,:LAST` of the ranges, and the gateway lowers it to the new cluster's time plus 30 s during the restore. Dropping the bound would let a retry from a gap that no file shows apply twice.
+
 **Related instance that stays (R10).** An upsert of an edge that only the offset hides merges into it. A power cut and a wrong time server give the cluster the same inputs.
 The first needs a new edge and the second the old one's properties, and refusing the upsert would stop the stream. The cluster keeps the data.
 
@@ -30,4 +33,4 @@ The first needs a new edge and the second the old one's properties, and refusing
 Where the clocks return to times whose ids are forgotten, new requests are refused until they have passed them. That needs clients that shared the wrong clock, and either more requests than the limits above or a step
 backward from a time that the cluster had adopted. No bounded memory can tell those requests from retries. After `backup recover` without the newest sequencer, checkouts are refused for 30 s from the command, not from the last epoch.
 
-**Tests.** `ClockConditionSimulation`, `RequestTimeTest`, `FourthVersionTimeTest`, `RequestIdsTest`, `test_retries_are_skipped_across_the_upgrade` and `test_checkouts_and_exports_follow_the_clocks_after_a_power_cut`.
+**Tests.** `ClockConditionSimulation`, `RequestTimeTest`, `FourthVersionTimeTest`, `RequestIdsTest`, `test_retries_are_skipped_across_the_upgrade`, `test_recovery_refuses_checkouts_for_30_seconds_whatever_its_clock_shows` and `test_checkouts_and_exports_follow_the_clocks_after_a_power_cut`.

@@ -278,7 +278,8 @@ void export_partitions(RecoveryPlan& plan, const std::string& directory, BackupM
 }
 
 // The requests in epochs that no sequencer has are unknown, and so are their times. Each was near
-// epoch time or near the wall clocks, which were ahead of it after a power cut.
+// epoch time or near the wall clocks, which were ahead of it after a power cut. The files may not
+// show that gap, but no request is later than now; see limit_assumed_request_time.
 void assume_latest_request_time(const RecoveryPlan& plan, BackupManifest& manifest) {
   if (!manifest.extension.stream_epoch ||
       std::ranges::count(manifest.streams, kRequestStream, &BackupStream::stream) == 0) {
@@ -294,10 +295,11 @@ void assume_latest_request_time(const RecoveryPlan& plan, BackupManifest& manife
   const TimestampMs epoch_time = get_or_throw(parse_timestamp(manifest.epoch_time));
   const ReplicatedState state = plan.get_sequencer_state().value_or(ReplicatedState());
   const TimestampMs current_time = std::chrono::system_clock::now().time_since_epoch() / 1ms;
-  const TimestampMs wall_time =
-      std::max(epoch_time + read_time_state(PendingMetadata(state)).offset_ms, current_time);
+  const TimestampMs wall_time = epoch_time + read_time_state(PendingMetadata(state)).offset_ms;
   times.add_range({kMinTimestampMs, wall_time + kRequestTimeToleranceMs}, epoch_time);
-  metadata.push_back({std::string(kBackupRequestTimeKey), times.format_ranges()});
+  metadata.push_back(
+      {std::string(kBackupRequestTimeKey),
+       fmt::format("{},:{}", times.format_ranges(), current_time + kRequestTimeToleranceMs)});
 }
 
 void recover_backup(const RecoverOptions& options) {

@@ -1,6 +1,7 @@
 """A step of the wall clock on the host of all sequencers. Only their processes see it."""
 
 import json
+import re
 import signal
 import time
 from collections.abc import Callable
@@ -9,6 +10,7 @@ from pathlib import Path
 import pytest
 
 from clients.test_bolt_protocol import BEGIN, DISCARD, RUN, BoltConnection
+from cluster.backup.test_backup_recovery import list_directories
 from harness.client import Client, Reply, wait_until
 from harness.cluster import Cluster, run_command
 from harness.events import delete_node, upsert_edge, upsert_node
@@ -193,6 +195,30 @@ def test_checkouts_and_exports_follow_the_clocks_after_a_power_cut(
     target.wait_until_healthy()
     error = post_checkout(client, "first", request_time).body["error"]
     assert "restored backup" in error["message"]
+
+
+@pytest.mark.parametrize("clock_offset_s", [0, YEAR_S])
+def test_recovery_refuses_checkouts_for_30_seconds_whatever_its_clock_shows(
+    start_cluster: Callable[..., Cluster], tmp_path: Path, clock_offset_s: int
+) -> None:
+    cluster = start_cluster(partitions=1, replicas=1, sequencers=1)
+    cluster.create_client().put_schema(SCHEMA)
+    post_checkout(cluster.create_client(), "first", get_time_ms()).get_success_body()
+    cluster.stop_nodes()
+    time.sleep(2)  # Separates the command's time from that of the last epoch.
+    clocks = NodeClocks(tmp_path / "clocks")
+    clocks.set_offset("operator", clock_offset_s)
+    start_time = get_time_ms()
+    arguments = [*list_directories(cluster, "storage"), "--to", tmp_path / "backup"]
+    run_command("backup", "recover", *arguments, env=clocks.build_environment("operator"))
+    target = start_cluster(partitions=1, replicas=1, sequencers=1)
+    run_command("restore", "--url", target.get_url(), "--from", tmp_path / "backup")
+
+    reply = post_checkout(target.create_client(), "second", get_time_ms(-20))
+    message = reply.body["error"]["message"]
+    match = re.search(r"restored backup \((.*?)\)", message)
+    assert match, message
+    assert start_time + 30_000 <= parse_timestamp(match[1]) <= get_time_ms(31)
 
 
 def test_suppression_from_an_unconfirmed_time_outlasts_the_confirmation(

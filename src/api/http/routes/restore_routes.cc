@@ -1,5 +1,7 @@
 #include "api/http/routes/restore_routes.h"
 
+#include <absl/strings/numbers.h>
+
 #include "api/http/routes/binary_body.h"
 #include "api/http/routes/command_parameters.h"
 #include "api/http/routes/restore_messages.h"
@@ -11,6 +13,7 @@
 #include "kafka/state/source_backup.h"
 #include "model/record_validation.h"
 #include "model/schema_json.h"
+#include "rpc/request_events.h"
 
 namespace epochgraph {
 namespace {
@@ -290,6 +293,16 @@ Status advance_positions(RestoreCall& call) {
   return {};
 }
 
+// `backup recover` ends the request times with ",:LAST", by the clock of its own machine. Since
+// that may be ahead, the range ends no later than the times that this cluster accepts now.
+void limit_assumed_request_time(std::string& times, TimestampMs cluster_time) {
+  const std::size_t index = times.rfind(",:");
+  TimestampMs last_ms = 0;
+  if (index == std::string::npos || !absl::SimpleAtoi(times.substr(index + 2), &last_ms)) return;
+  times = fmt::format("{},{}", times.substr(0, index),
+                      std::min(last_ms, cluster_time + kRequestTimeToleranceMs));
+}
+
 Status load_source_metadata(RestoreCall& call) {
   Result<RestoreSourceMetadata> page = decode_binary_body<RestoreSourceMetadata>(call.body);
   RETURN_IF_ERROR(page);
@@ -299,6 +312,10 @@ Status load_source_metadata(RestoreCall& call) {
   }
   std::erase_if(page->metadata,
                 [](const MetadataUpdate& entry) { return !is_restorable_key(entry.key); });
+  for (auto& [key, value] : page->metadata) {
+    if (key == kBackupRequestTimeKey && value)
+      limit_assumed_request_time(*value, call.timeline.get_newest_entry().get_read_time());
+  }
   call.submit_command(
       UpdateMetadata{std::move(page->metadata), make_restore_condition(call.timeline)});
   return {};
