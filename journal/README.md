@@ -408,6 +408,7 @@ One entry for each bug: who found it, its cause, the fix and its test. The READM
 - [WRONG-110: `backup recover` forgot the epochs that an earlier restore had lost](bugs/WRONG-110-recovery-forgets-epoch-gaps.md)
 - [WRONG-111: a repeated `import` called rows loaded that a suppression had discarded](bugs/WRONG-111-import-after-a-suppression.md)
 - [WRONG-112: Debezium's placeholder was dropped from other topics](bugs/WRONG-112-placeholder-in-plain-topic.md)
+- [WRONG-150: a new leader forgot a gap of over 6.5 hours beside one slow clock and one stopped sequencer](bugs/WRONG-150-new-leader-forgets-a-long-gap.md)
 - [CRASH-1: node deletes aborted every server, and again at each restart](bugs/CRASH-1-node-deletes-exhaust-memory.md)
 - [CRASH-2: deleting a hub while memory was short aborted all replicas](bugs/CRASH-2-hub-delete-exhausts-memory.md)
 - [CRASH-3: a schema change that added indexes aborted every server](bugs/CRASH-3-new-index-exhausts-memory.md)
