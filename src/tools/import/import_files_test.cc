@@ -58,6 +58,11 @@ TEST_F(ImportFilesTest, SavedVariantsGiveTheEventsOfTheCleanFile) {
            "\"id\";\"full_name\";\"limit\"\n\"a\";\"x, y\";\"1\"\n\"b\";\"\";\"\"\n", utf16}) {
     EXPECT_EQ(convert_nodes(text), expected) << text;
   }
+  const char* padded_title =
+      "\n\nCards of 2027,,\n,,\nid,full_name,limit,,\na,\"x, y\",1,,\nb,\"\",\n";
+  EXPECT_THAT(convert_nodes(padded_title), HasSubstr("--skip-titles"));
+  options_.skips_titles = true;
+  EXPECT_EQ(convert_nodes(padded_title), expected);
 }
 
 TEST_F(ImportFilesTest, SpacesAreDataUnlessTheHeaderIsPadded) {
@@ -370,11 +375,16 @@ TEST_F(ImportFilesTest, TitlesAndSeparatorsAreNotData) {
     EXPECT_THAT(convert_nodes(text), HasSubstr("looks like a header")) << text;
   }
   EXPECT_THAT(convert_nodes("id\n-----\na\n"), HasSubstr("separator line"));
-  options_.skips_titles = true;
-  EXPECT_THAT(convert_nodes("Visa,\nid,limit\na,1\nVisa,\nVisa,\nid,limit\nb,2\n"),
-              HasSubstr("line 4: the row may be the title"));
+  const std::string padded_titles = "Cards,\nid,full_name\na,x\nCards,\nid,full_name\nb,y\n";
+  const std::string doubled_title = "Visa,\nid,limit\na,1\nVisa,\nVisa,\nid,limit\nb,2\n";
   const std::string preamble = "sep=;\nCards;\nMay;\nid;full_name\n";
-  EXPECT_EQ(convert_nodes(preamble + "a;x\n" + preamble + preamble + "b;y\n"), expected);
+  const std::string repeated_preamble = preamble + "a;x\n" + preamble + preamble + "b;y\n";
+  for (const std::string& text : {padded_titles, doubled_title, repeated_preamble})
+    EXPECT_THAT(convert_nodes(text), HasSubstr("--skip-titles")) << text;
+  options_.skips_titles = true;
+  EXPECT_EQ(convert_nodes(padded_titles), expected);
+  EXPECT_THAT(convert_nodes(doubled_title), HasSubstr("line 4: the row may be the title"));
+  EXPECT_EQ(convert_nodes(repeated_preamble), expected);
   for (const char* text : {"Visa\nid\na\nVisa\n", "Visa\nid\na\nVisa\nb\n"})
     EXPECT_THAT(convert_nodes(text), HasSubstr("line 4: the row may be the title"));
   for (const std::size_t line_count : {0, 1 << 20}) {
