@@ -23,7 +23,7 @@ Whether an unset field is null comes from the original syntax. Every enum is the
 
 | Option | Outcome |
 | --- | --- |
-| Return whole decimals as integers | Rejected. `value.amount / 3` would be an integer division for some amounts. It is used only from 2^53 on, where a float has no fraction either. |
+| Return whole decimals as integers | Rejected. `value.amount / 3` would be an integer division for some amounts. That holds from 2^53 on too (WRONG-131). |
 | Decide by the expression around the read | Rejected. `coalesce`, `CASE` and list comprehensions hide the use. |
 | A new type of value | Rejected. Every function and the wire format would need it. |
 | A float with a tag, which indexes the message's exact values | Chosen. Copies keep the tag, and every function that does not know it gives the float of 0.3.0. |

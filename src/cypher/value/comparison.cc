@@ -35,13 +35,18 @@ std::partial_ordering compare_int_to_float(std::int64_t left, double right) {
 }
 
 std::partial_ordering compare_numbers(const Value& left, const Value& right) {
-  if (left.is_int()) {
-    if (right.is_int()) return left.get_int() <=> right.get_int();
-    return compare_int_to_float(left.get_int(), right.get_float());
+  if (left.is_int() && right.is_int()) return left.get_int() <=> right.get_int();
+  if (is_decimal(left) || is_decimal(right)) [[unlikely]] {
+    // Release 0.3.0 compared an integer with the decimal's float.
+    const auto is_exact = [](const Value& number) {
+      return number.is_int() ? has_exact_precision() : is_decimal(number);
+    };
+    if (is_exact(left) && is_exact(right)) {
+      if (const auto ordering = compare_decimals(left, right)) return *ordering;
+    }
   }
+  if (left.is_int()) return compare_int_to_float(left.get_int(), right.get_float());
   if (right.is_int()) return 0 <=> compare_int_to_float(right.get_int(), left.get_float());
-  if (is_decimal(left) && is_decimal(right)) [[unlikely]]
-    return compare_decimals(left, right);
   return left.get_float() <=> right.get_float();
 }
 

@@ -118,11 +118,6 @@ std::optional<Value> make_decimal(Decimal decimal) {
       std::isinf(number)) {
     return std::nullopt;
   }
-  if (Decimal whole = decimal; has_exact_precision() && std::abs(number) >= kMinInexactInteger &&
-                               whole.scale <= 0 && raise_scale(whole, 0) &&
-                               whole.unscaled == static_cast<std::int64_t>(whole.unscaled)) {
-    return Value::make_int(static_cast<std::int64_t>(whole.unscaled));
-  }
   decimals.push_back(
       {decimal, !has_exact_precision() && !has_same_digits(number, decimal.unscaled)});
   return Value::make_tagged_float(number, static_cast<std::uint32_t>(decimals.size()));
@@ -156,13 +151,13 @@ std::string format_decimal(const Decimal& decimal) {
   return text.insert(text.size() - static_cast<std::size_t>(decimal.scale), ".");
 }
 
-std::partial_ordering compare_decimals(const Value& left, const Value& right) {
+std::optional<std::partial_ordering> compare_decimals(const Value& left, const Value& right) {
   std::optional<Decimal> first = find_exact_value(left);
   std::optional<Decimal> second = find_exact_value(right);
-  if (!first || !second) return left.get_float() <=> right.get_float();
+  if (!first || !second) return std::nullopt;
   // An overflow shows the greater magnitude.
-  if (!raise_scale(*first, second->scale)) return left.get_float() <=> 0;
-  if (!raise_scale(*second, first->scale)) return 0 <=> right.get_float();
+  if (!raise_scale(*first, second->scale)) return left.get_number() <=> 0;
+  if (!raise_scale(*second, first->scale)) return 0 <=> right.get_number();
   return first->unscaled <=> second->unscaled;
 }
 

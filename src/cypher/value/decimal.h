@@ -38,8 +38,7 @@ class PrecisionScope {
 
 bool has_exact_precision();
 
-// With kExact, returns an integer for a whole number that only an integer holds exactly, so that it
-// also compares exactly. Returns nullopt outside the range of a float.
+// Returns nullopt outside the range of a float.
 std::optional<Value> make_decimal(Decimal decimal);
 // A decimal whose digits are lost. Only with kExact does it differ from a plain float.
 Value make_rounded_decimal(double number);
@@ -63,8 +62,8 @@ Decimal get_decimal(const Value& value);
 // Plain notation, without trailing fractional zeros.
 std::string format_decimal(const Decimal& decimal);
 
-// Requires two decimals. Compares the floats if one of them is rounded.
-std::partial_ordering compare_decimals(const Value& left, const Value& right);
+// Each operand is a decimal or an integer. Returns nullopt if one of them is rounded.
+std::optional<std::partial_ordering> compare_decimals(const Value& left, const Value& right);
 
 // In the order of BinaryOperator.
 enum class DecimalOperator : std::uint8_t { kAdd, kSubtract, kMultiply, kDivide, kModulo };

@@ -139,6 +139,25 @@ TEST_F(MessageMapperTest, DecimalsStayExactUntilTheirTarget) {
   EXPECT_THAT(map_id(4), HasSubstr("its value is the float"));
 }
 
+TEST_F(MessageMapperTest, LargeWholeDecimalHasDecimalArithmetic) {
+  options_.value_format = MessageFormat::kJson;
+  constexpr __int128 kOne = 100;
+  const std::string message =
+      make_decimal_message({750'000'000'000'000'000 * kOne, 9'007'199'254'740'993 * kOne}, 2);
+  for (const auto& [expression, expected] : std::vector<std::array<const char*, 2>>{
+           {"d[0] / 1000000000000000000", "0.75"},
+           {"d[1] / 2", "4503599627370496.5"},
+           {"d[1] * 10000", "90071992547409930000"},
+           {"abs(-d[1])", "9007199254740993"},
+           {"d[1] = 9007199254740993 AND d[1] <> 9007199254740992", "true"},
+           {"9007199254740992 < d[1] AND -d[1] < -9007199254740992", "true"},
+           {"d[1] IN [9007199254740993]", "true"}}) {
+    EXPECT_EQ(evaluate_text(fmt::format("[d IN [value.payload] | toString({})][0]", expression),
+                            {.value = message}),
+              quote_text(expected));
+  }
+}
+
 TEST_F(MessageMapperTest, DecimalInAJsonNumberIsExactOrRefused) {
   options_.value_format = MessageFormat::kJson;
   const SourceMessage message{.value = R"({"schema": {"items": {"name":
