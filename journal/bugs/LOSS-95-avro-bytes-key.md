@@ -10,6 +10,6 @@
 
 **Options.** Accepting a length where it fits would be a guess: that is how the one key lost its byte.
 
-**Cost.** A producer that writes the length gets it as part of the value. A source with `legacy_ids` still needs the length, and halts without it.
+**Cost.** Data that is also valid with a length needs `avro_bytes_length` (WRONG-132). A source with `legacy_ids` still needs the length, and halts without it.
 
 **Test.** `AvroBytesAtTheRootHaveNoLength`.

@@ -10,7 +10,7 @@
 
 **Options.** Testing each message for Debezium's envelope would miss flattened records, which have the bytes of plain ones, and would let a message choose its own rule.
 
-**Cost.** A new source of flattened records must set `"debezium": true`.
+**Cost.** A new source of flattened records must set `"debezium": true`, and one of a plain topic with that text `false`. Without the field it halts there (LOSS-110).
 
 **Lead.** A `ZonedTimestamp` stays text. A timestamp property takes that text, and converting it would change stored ids and lose its offset, so the manual was corrected.
 

@@ -11,6 +11,6 @@
 **Options.** Maven Central does not serve Confluent's Java serializer, so it was not run. Four versions of its `ProtobufSchema.toMessageIndexes` were read: each counts the messages of the parsed text.
 The newest skips declared entries when it normalizes a schema.
 
-**Cost.** None.
+**Cost.** The Python serializer counts the entry types for a text too, so the source must now say which applies (WRONG-130). With `legacy_ids` and without `protobuf_counts_maps`, this bug remains.
 
 **Test.** `ProtobufIndexesCountTheDeclaredMessages`, `ProtobufEqualsItsLibrary`.

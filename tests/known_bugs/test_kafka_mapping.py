@@ -38,6 +38,14 @@ def preview_message(client: Client, entry: dict | None, message: dict, **fields:
     return reply.body["results"][0]
 
 
+def wait_for_first_message(source: Source) -> dict:
+    """Returns the status once the source has applied the message or halted."""
+    return source.wait_for_status(
+        lambda body: body["halt"] or [entry["next_offset"] for entry in body["partitions"]] == [1],
+        "halt or end of the topic",
+    )
+
+
 @expect_failure("R12")
 def test_avro_key_without_a_prefix_is_not_text(client: Client) -> None:
     key = "c4ca4238-a0b9-2382-0dcc-509a6f75849b"
@@ -99,11 +107,29 @@ def test_avro_field_renamed_without_an_alias_is_noticed(
         value_format="avro",
         mapping=[{"when": "has(value.amount)", **upsert_node(("Item", "'a'"))}],
     )
-    status = source.wait_for_status(
-        lambda body: body["halt"] or [entry["next_offset"] for entry in body["partitions"]] == [1],
-        "halt or end of the topic",
+    assert wait_for_first_message(source)["state"] == "halted"
+
+
+@expect_failure("WRONG-93")
+def test_legacy_ids_read_the_nested_message_of_a_java_producer(
+    client: Client, kafka, registry  # noqa: F811
+) -> None:
+    schema = """syntax = "proto3"; message P { map<string, string> tags = 1;
+        message A { int32 id = 1; int32 size = 2; } message B { int32 size = 1; int32 id = 2; } }"""
+    registry.responses["/schemas/ids/1"] = {"schemaType": "PROTOBUF", "schema": schema}
+    kafka.create_topic("items", 1)
+    # B(size=5, id=7), with the message indexes [0, 1] of Confluent's Java serializer.
+    kafka.produce_messages("items", 0, [bytes([0, 0, 0, 0, 1, 4, 0, 2, 8, 5, 16, 7])])
+    source = Source(client, "items", kafka.brokers)
+    url = f"http://127.0.0.1:{registry.server_port}"
+    source.put_definition(
+        schema_registry={"url": url, "username": "scorer", "password": PASSWORD},
+        value_format="protobuf",
+        legacy_ids=True,
+        mapping=[upsert_node(("Item", "toString(value.id)"))],
     )
-    assert status["state"] == "halted"
+    status = wait_for_first_message(source)
+    assert status["halt"] or client.fetch_rows("MATCH (n:Item) RETURN n.id") == [["7"]]
 
 
 @expect_failure("R39")

@@ -88,6 +88,13 @@ def step_placeholder_without_an_envelope(upgrade: Upgrade) -> Iterator[None]:
     assert topic.apply_messages({"text": PLACEHOLDER}, result="n.text") == ["long"]
     topic.put_definition(debezium=False)
     assert topic.apply_messages({"text": PLACEHOLDER}, result="n.text") == [PLACEHOLDER]
+    new_topic = MappedTopic(upgrade, "NewFlattened", "'a'", text="value.text")
+    new_topic.apply_messages({"text": "long"})
+    new_topic.kafka.produce_messages(new_topic.name, 0, [{"text": PLACEHOLDER}])
+    new_topic.message_count += 1
+    new_topic.source.wait_for_state("halted", "placeholder")
+    new_topic.put_definition(debezium=True)
+    assert new_topic.apply_messages(result="n.text") == ["long"]
 
 
 def test_mapping_steps(start_cluster: Callable[..., Cluster]) -> None:

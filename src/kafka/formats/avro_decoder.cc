@@ -150,21 +150,26 @@ Value convert_big_decimal(std::string_view bytes) {
   return convert_decimal(unscaled_bytes, scale);
 }
 
-[[noreturn]] void refuse_legacy_reading(std::string_view subject) {
-  throw_error(kUnskippableCode,
-              "release 0.3.0 misread {}, so stored ids may differ; to read it correctly, set "
-              "\"legacy_ids\" to false",
-              subject);
-}
-
-// A registry's serializers write the schema "bytes" without a length. Release 0.3.0 needed one.
-std::string_view read_root_bytes(std::string_view message) {
-  if (has_exact_precision()) return message;
+// Some serializers write the schema "bytes" without a length. Release 0.3.0 needed one.
+std::string_view read_root_bytes(std::string_view message, std::optional<bool> has_length) {
+  if (has_length == false) return message;
   ByteReader reader(message);
   const std::string_view bytes = read_bytes(reader);
-  if (!reader.is_ok() || !reader.is_at_end())
-    refuse_legacy_reading("the schema \"bytes\" without a length");
-  return bytes;
+  const bool starts_with_length = reader.is_ok() && reader.is_at_end();
+  if (starts_with_length && (has_length == true || !has_exact_precision())) return bytes;
+  if (has_length == true) throw_mismatch();
+  if (starts_with_length) {
+    throw_error(kUnskippableCode,
+                "the data of the schema \"bytes\" is valid with and without a length; set "
+                "\"avro_bytes_length\" to true if the producer writes the length, or to false if "
+                "it omits it, as Confluent's Java serializer does");
+  }
+  if (!has_exact_precision()) {
+    throw_error(kUnskippableCode,
+                "release 0.3.0 misread the schema \"bytes\" without a length, so stored ids may "
+                "differ; to read it correctly, set \"avro_bytes_length\" to false");
+  }
+  return message;
 }
 
 Value convert_binary(const Node& node) {
@@ -172,7 +177,9 @@ Value convert_binary(const Node& node) {
     case AvroLogicalType::kDecimal:
       if (node.type->legacy_scale != node.type->decimal_scale && !has_exact_precision()) {
         if (!node.type->legacy_scale) return convert_bytes(node.bytes);
-        refuse_legacy_reading("the scale of this decimal");
+        throw_error(kUnskippableCode,
+                    "release 0.3.0 misread the scale of this decimal, so stored ids may differ; to "
+                    "read it correctly, set \"legacy_ids\" to false");
       }
       if (!node.type->decimal_scale)
         throw_error(kUnskippableCode, "the scale of a decimal in the Avro schema is no integer");
@@ -274,10 +281,12 @@ class AvroDecoder final : public SchemaDecoder {
               std::shared_ptr<const AvroSchema> references)
       : schema_(std::make_shared<AvroSchema>(files, std::move(references))) {}
 
-  Value decode_message(std::string_view bytes, const MessageProjection& projection) const override {
+  Value decode_message(std::string_view bytes, const MessageProjection& projection,
+                       const ValueRules& rules) const override {
     const AvroType& type = schema_->get_root();
     if (type.kind == AvroKind::kBytes)
-      return convert_binary({.type = &type, .bytes = read_root_bytes(bytes)});
+      return convert_binary(
+          {.type = &type, .bytes = read_root_bytes(bytes, rules.has_bytes_length)});
     std::array<std::byte, 16 << 10> initial_buffer;  // NOLINT(*-member-init)
     return convert_node(TreeReader(bytes, initial_buffer).read_message(type), projection);
   }

@@ -51,8 +51,8 @@ class BinaryFormatTest : public testing::Test {
   std::string decode_message(MessageFormat format, const std::string& payload) {
     const Result<Value> value = catch_error([&] {
       get_or_throw(registry_.load_schema(id_));
-      return decoder_.decode_value("\0\0\0\0"s + static_cast<char>(id_) + payload, format,
-                                   projection_);
+      return MessageDecoder(&registry_, rules_)
+          .decode_value("\0\0\0\0"s + static_cast<char>(id_) + payload, format, projection_);
     });
     if (value) return format_json(*value);
     const Error& error = value.get_error();
@@ -87,6 +87,7 @@ class BinaryFormatTest : public testing::Test {
     if (responses_.contains(path)) return RegistryResponse{200, responses_[path]};
     return RegistryResponse{404, path.ends_with("/404") ? R"({"error_code": 40403})" : "Not Found"};
   }};
+  ValueRules rules_;
   MessageDecoder decoder_{&registry_};
   MessageProjection projection_ = MessageProjection::get_whole();
 };
@@ -251,9 +252,25 @@ TEST_F(BinaryFormatTest, AvroReferencesMayDefineOneTypeTwice) {
 }
 
 TEST_F(BinaryFormatTest, AvroBytesAtTheRootHaveNoLength) {
+  rules_.has_bytes_length = false;
   EXPECT_EQ(decode_avro(R"("bytes")", "\2a"), R"("AmE=")");
   EXPECT_EQ(decode_avro(R"({"type": "bytes"})", ""), R"("")");
   EXPECT_EQ(decode_avro(R"(["bytes"])", "\0\2a"s), R"("YQ==")");
+}
+
+TEST_F(BinaryFormatTest, AmbiguousLengthOfAvroBytesNeedsARule) {
+  const char* schema = R"({"type": "bytes", "logicalType": "decimal", "scale": 0})";
+  const std::string unscaled = "\x12\x67";
+  EXPECT_THAT(decode_avro(schema, encode_text(unscaled)),
+              MatchesRegex("unskippable.*avro_bytes_length.*"));
+  EXPECT_EQ(decode_avro(schema, unscaled), "4711");
+  rules_.has_bytes_length = true;
+  EXPECT_EQ(decode_avro(schema, encode_text(unscaled)), "4711");
+  EXPECT_THAT(decode_avro(schema, unscaled), MatchesRegex("invalid.*does not match.*"));
+  rules_.has_bytes_length = false;
+  const PrecisionScope scope(ValuePrecision::kLegacy);
+  EXPECT_EQ(decode_avro(schema, unscaled), "4711");
+  EXPECT_EQ(decode_avro(schema, encode_text(unscaled)), "266855");
 }
 
 TEST_F(BinaryFormatTest, AvroValuesAreExactOrRefused) {
@@ -284,7 +301,7 @@ TEST_F(BinaryFormatTest, AvroValuesAreExactOrRefused) {
 TEST_F(BinaryFormatTest, LegacyPrecisionKeepsTheEarlierReadings) {
   const PrecisionScope scope(ValuePrecision::kLegacy);
   EXPECT_EQ(decode_avro(R"("bytes")", encode_text("a")), R"("YQ==")");
-  EXPECT_THAT(decode_avro(R"("bytes")", "a"), MatchesRegex("unskippable.*legacy_ids.*"));
+  EXPECT_THAT(decode_avro(R"("bytes")", "a"), MatchesRegex("unskippable.*avro_bytes_length.*"));
   const auto decode_decimal = [&](std::string_view attributes) {
     return decode_avro(fmt::format(R"({{"type": "bytes", {}}})", attributes),
                        encode_text("\x04\xe2"));
@@ -358,6 +375,7 @@ TEST_F(BinaryFormatTest, NoProtobufSchemaEndsTheProcess) {
 }
 
 TEST_F(BinaryFormatTest, ProtobufIndexesCountTheDeclaredMessages) {
+  rules_.counts_map_entries = false;
   const std::string indexes = encode_long(2) + encode_long(0) + encode_long(1);
   EXPECT_EQ(decode_protobuf(R"(syntax = "proto3"; message P { map<string, int32> tags = 1;
       message A { int32 a = 1; } message B { int32 b = 1; } })",
@@ -369,6 +387,26 @@ TEST_F(BinaryFormatTest, ProtobufIndexesCountTheDeclaredMessages) {
       message A { P p = 1; } message B { int32 b = 1; } })",
                             indexes + encode_field(1, encode_field(1, encode_field(1, "k")))),
             R"({"p":{"tags":{"k":0}}})");
+}
+
+TEST_F(BinaryFormatTest, AmbiguousProtobufIndexesNeedARule) {
+  const auto decode_nested = [&](int index) {
+    return decode_protobuf(R"(syntax = "proto3"; message P { map<string, int32> tags = 1;
+        message A { int32 a = 1; } message B { int32 b = 1; } })",
+                           encode_long(2) + encode_long(0) + encode_long(index));
+  };
+  EXPECT_THAT(decode_nested(1), MatchesRegex("unskippable.*P.A.*P.B.*protobuf_counts_maps.*"));
+  // Only one counting selects a message.
+  EXPECT_EQ(decode_nested(0), R"({"a":0})");
+  EXPECT_EQ(decode_nested(2), R"({"b":0})");
+  EXPECT_THAT(decode_nested(3), MatchesRegex("invalid.*select no type.*"));
+  rules_.counts_map_entries = true;
+  EXPECT_EQ(decode_nested(1), R"({"a":0})");
+  rules_ = {};
+  const PrecisionScope scope(ValuePrecision::kLegacy);
+  EXPECT_EQ(decode_nested(1), R"({"a":0})");
+  rules_.counts_map_entries = false;
+  EXPECT_EQ(decode_nested(1), R"({"b":0})");
 }
 
 TEST_F(BinaryFormatTest, ProtobufFieldNeverLooksUnsetByMistake) {
@@ -552,11 +590,25 @@ TEST_F(MessageMapperTest, EveryFormOfThePlaceholderEndsARead) {
 TEST_F(MessageMapperTest, PlaceholderIsPlainTextOutsideDebezium) {
   const std::string text = R"("__debezium_unavailable_value")";
   const std::string json = fmt::format(R"({{"note": {0}, "after": {{"note": {0}}}}})", text);
-  EXPECT_EQ(evaluate_text("value.note", {.value = json}), text);
-  EXPECT_EQ(test_condition("value.note STARTS WITH '__'", {.value = json}), "matched");
   EXPECT_EQ(evaluate_text("value.after.note", {.value = json}), "omitted");
   options_.value_rules.is_debezium = false;
+  EXPECT_EQ(evaluate_text("value.note", {.value = json}), text);
+  EXPECT_EQ(test_condition("value.note STARTS WITH '__'", {.value = json}), "matched");
   EXPECT_EQ(evaluate_text("value.after.note", {.value = json}), text);
+}
+
+TEST_F(MessageMapperTest, PlaceholderWithoutAnEnvelopeNeedsARule) {
+  const auto mapper = get_or_throw(MessageMapper::compile_mapping(
+      R"([{"op":"upsert_node","label":"Account","id":1,"props":{"email":"value.note"}}])", catalog_,
+      options_));
+  const auto map_value = [&](std::string_view json) {
+    return mapper->map_message({.value = json}, catalog_->schema, nullptr);
+  };
+  EXPECT_TRUE(map_value(R"({"note": "a", "unread": "__debezium_unavailable_value"})"));
+  const Result<EventBatch> batch = map_value(R"({"note": "__debezium_unavailable_value"})");
+  ASSERT_FALSE(batch);
+  EXPECT_EQ(batch.get_error().code, kUnskippableCode);
+  EXPECT_THAT(batch.get_error().message, HasSubstr(R"(set "debezium" to true)"));
 }
 
 TEST_F(MessageMapperTest, PlaceholderOfAnUnchangedValueIsNeverStored) {

@@ -53,8 +53,10 @@ inline std::string format_json(const Value& value) {
 inline Result<std::string> decode_generated_message(const GeneratedMessage& message) {
   discard_decimals();
   return catch_error([&] {
-    return format_json(create_schema_decoder({message.type, {{"", message.schema_text}}})
-                           ->decode_message(message.payload, MessageProjection::get_whole()));
+    return format_json(
+        create_schema_decoder({message.type, {{"", message.schema_text}}})
+            ->decode_message(message.payload, MessageProjection::get_whole(),
+                             {.has_bytes_length = false, .counts_map_entries = false}));
   });
 }
 

@@ -53,7 +53,7 @@ Value MessageDecoder::decode_binary(std::string_view part_name, std::string_view
                   part_name, get_format_name(format));
     }
     if (!schema->decoder) throw ErrorException(schema->decoder.get_error());
-    return (*schema->decoder)->decode_message(bytes, projection);
+    return (*schema->decoder)->decode_message(bytes, projection, rules_);
   } catch (const ErrorException& exception) {
     const bool is_unskippable = exception.get_error().code == kUnskippableCode;
     throw_error(is_unskippable ? kUnskippableCode : kInvalid, "the {}, of schema {}: {}", part_name,

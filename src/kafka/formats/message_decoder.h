@@ -11,7 +11,8 @@ namespace epochgraph {
 class MessageDecoder {
  public:
   // `registry` may be null unless a format needs it.
-  explicit MessageDecoder(const SchemaRegistry* registry) : registry_(registry) {}
+  explicit MessageDecoder(const SchemaRegistry* registry, const ValueRules& rules = {})
+      : registry_(registry), rules_(rules) {}
 
   // A map of texts and nulls.
   static Value decode_headers(const HeaderList& headers, const MessageProjection& projection);
@@ -28,6 +29,7 @@ class MessageDecoder {
                       const MessageProjection& projection);
 
   const SchemaRegistry* registry_;
+  ValueRules rules_;
   simdjson::dom::parser parser_;
 };
 

@@ -18,7 +18,11 @@ class SchemaRegistry;
 // keeps it. Stored under their own key, from cluster version 5 on.
 struct ValueRules {
   std::optional<bool> has_legacy_ids;  // Values become ids and text as in release 0.3.0.
-  std::optional<bool> is_debezium;     // If absent, whether the mapping reads Debezium's envelope.
+  // If one of these is absent, a message whose reading depends on it halts the source.
+  std::optional<bool> is_debezium;  // Implied by a mapping that reads Debezium's envelope.
+  // has_legacy_ids implies these two.
+  std::optional<bool> has_bytes_length;    // An Avro message of the schema "bytes" has its length.
+  std::optional<bool> counts_map_entries;  // Protobuf's message indexes count each `map<>` field.
 
   bool operator==(const ValueRules&) const = default;
 };

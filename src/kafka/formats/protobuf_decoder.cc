@@ -1,4 +1,5 @@
 #include <absl/time/civil_time.h>
+#include <google/protobuf/descriptor.pb.h>
 #include <google/protobuf/dynamic_message.h>
 #include <google/protobuf/io/coded_stream.h>
 #include <google/protobuf/wire_format_lite.h>
@@ -273,8 +274,9 @@ class ProtobufDecoder final : public SchemaDecoder {
       prototypes_[type] = factory_.GetPrototype(type);
   }
 
-  Value decode_message(std::string_view bytes, const MessageProjection& projection) const override {
-    return catch_library_error([&] { return parse_message(bytes, projection); });
+  Value decode_message(std::string_view bytes, const MessageProjection& projection,
+                       const ValueRules& rules) const override {
+    return catch_library_error([&] { return parse_message(bytes, projection, rules); });
   }
 
   RecordTypes list_record_types() const override { return schema_->list_record_types(); }
@@ -285,8 +287,9 @@ class ProtobufDecoder final : public SchemaDecoder {
   }
 
  private:
-  Value parse_message(std::string_view bytes, const MessageProjection& projection) const {
-    const protobuf::Descriptor& type = read_message_type(bytes);
+  Value parse_message(std::string_view bytes, const MessageProjection& projection,
+                      const ValueRules& rules) const {
+    const protobuf::Descriptor& type = read_message_type(bytes, rules.counts_map_entries);
     remaining_arena_bytes = compute_decoding_limit(bytes.size());
     alignas(std::max_align_t) std::array<char, 8 << 10> initial_block;  // NOLINT(*-member-init)
     protobuf::ArenaOptions options;
@@ -301,9 +304,42 @@ class ProtobufDecoder final : public SchemaDecoder {
     return MessageReader(*schema_).convert_message(message, projection);
   }
 
-  // Removes the indexes that select a message of the file and then its nested messages. They are
-  // zigzag varints behind their count, and a count of 0 stands for the first message.
-  const protobuf::Descriptor& read_message_type(std::string_view& bytes) const {
+  struct IndexedType {
+    const protobuf::Descriptor* type = nullptr;  // Null if the indexes select none.
+    std::size_t index_byte_count = 0;
+  };
+
+  // Removes the message indexes from `bytes`. Serializers differ in whether those count maps.
+  const protobuf::Descriptor& read_message_type(std::string_view& bytes,
+                                                std::optional<bool> counts_map_entries) const {
+    // Release 0.3.0 counted them.
+    IndexedType selected =
+        resolve_indexes(bytes, counts_map_entries.value_or(!has_exact_precision()));
+    if (!counts_map_entries && has_exact_precision()) {
+      const IndexedType alternative = resolve_indexes(bytes, true);
+      // No producer sends the entry of a map as a message.
+      if (alternative.type != nullptr && alternative.type != selected.type &&
+          !alternative.type->options().map_entry()) {
+        if (selected.type != nullptr) {
+          throw_error(kUnskippableCode,
+                      "the message indexes are ambiguous: they select {} if they count map "
+                      "entries, as those of "
+                      "Confluent's Python serializer do, and otherwise {}, as for its Java "
+                      "serializer; set \"protobuf_counts_maps\" to true or false",
+                      alternative.type->full_name(), selected.type->full_name());
+        }
+        selected = alternative;
+      }
+    }
+    if (selected.type == nullptr)
+      throw_error(kInvalid, "the message indexes select no type of the Protobuf schema");
+    bytes.remove_prefix(selected.index_byte_count);
+    return *selected.type;
+  }
+
+  // The indexes select a message of the file and then its nested messages. They are zigzag varints
+  // behind their count, and a count of 0 stands for the first message.
+  IndexedType resolve_indexes(std::string_view bytes, bool counts_map_entries) const {
     protobuf::io::CodedInputStream input(reinterpret_cast<const std::uint8_t*>(bytes.data()),
                                          static_cast<int>(bytes.size()));
     const auto read_number = [&] {
@@ -314,12 +350,11 @@ class ProtobufDecoder final : public SchemaDecoder {
     const int index_count = read_number();
     const protobuf::Descriptor* type = nullptr;
     for (int level = 0; level < std::max(index_count, 1); ++level) {
-      type = schema_->find_message_type(type, index_count == 0 ? 0 : read_number());
-      if (index_count < 0 || type == nullptr)
-        throw_error(kInvalid, "the message indexes select no type of the Protobuf schema");
+      type = schema_->find_message_type(type, index_count == 0 ? 0 : read_number(),
+                                        counts_map_entries);
+      if (index_count < 0 || type == nullptr) return {};
     }
-    bytes.remove_prefix(input.CurrentPosition());
-    return *type;
+    return {type, static_cast<std::size_t>(input.CurrentPosition())};
   }
 
   std::shared_ptr<const ProtobufSchema> schema_;

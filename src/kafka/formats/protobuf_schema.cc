@@ -282,13 +282,14 @@ RecordTypes ProtobufSchema::list_record_types() const {
 }
 
 const protobuf::Descriptor* ProtobufSchema::find_message_type(const protobuf::Descriptor* parent,
-                                                              int index) const {
+                                                              int index,
+                                                              bool counts_map_entries) const {
   if (index < 0) return nullptr;
   if (parent == nullptr)
     return index < file_->message_type_count() ? file_->message_type(index) : nullptr;
   for (int nested_index = 0; nested_index < parent->nested_type_count(); ++nested_index) {
     const protobuf::Descriptor* type = parent->nested_type(nested_index);
-    if (!generated_entry_types_.contains(type) && index-- == 0) return type;
+    if ((counts_map_entries || !generated_entry_types_.contains(type)) && index-- == 0) return type;
   }
   return nullptr;
 }

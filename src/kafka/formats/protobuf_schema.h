@@ -31,9 +31,10 @@ class ProtobufSchema {
                  std::shared_ptr<const ProtobufSchema> references);
 
   // The message that a registry's serializer numbers `index` in `parent`, or in the schema's own
-  // file if `parent` is null. Returns nullptr if there is none.
+  // file if `parent` is null. Returns nullptr if there is none. `counts_map_entries` says whether
+  // the serializer numbers the entry type of each `map<>` of a text.
   const google::protobuf::Descriptor* find_message_type(const google::protobuf::Descriptor* parent,
-                                                        int index) const;
+                                                        int index, bool counts_map_entries) const;
   const ProtobufFieldTraits& get_traits(const google::protobuf::FieldDescriptor* field) const {
     const auto entry = traits_.find(field);
     return entry != traits_.end() ? entry->second : references_->get_traits(field);

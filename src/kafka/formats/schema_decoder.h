@@ -4,6 +4,7 @@
 
 #include <memory>
 
+#include "kafka/formats/message_format.h"
 #include "kafka/formats/message_projection.h"
 #include "kafka/formats/schema_registry.h"
 
@@ -14,8 +15,8 @@ class SchemaDecoder {
   virtual ~SchemaDecoder() = default;
 
   // `bytes` follow the registry's prefix.
-  virtual Value decode_message(std::string_view bytes,
-                               const MessageProjection& projection) const = 0;
+  virtual Value decode_message(std::string_view bytes, const MessageProjection& projection,
+                               const ValueRules& rules) const = 0;
   virtual RecordTypes list_record_types() const = 0;
   // Compiles a schema whose references are this one's files, and shares their types with it.
   virtual std::unique_ptr<SchemaDecoder> add_file(const RegisteredSchema::File& file) const = 0;

@@ -7,13 +7,14 @@
 #include "cypher/functions/conversion.h"
 #include "cypher/functions/function_tables.h"
 #include "kafka/formats/debezium_placeholder.h"
+#include "kafka/formats/source_message.h"
 
 namespace epochgraph {
 namespace {
 
 constexpr ErrorCode kFailed = ErrorCode::kEvaluationError;
 
-thread_local bool checks_placeholders = false;
+thread_local std::optional<bool> checks_placeholders = false;
 
 // What a path gives if a field is absent: an error, null, or false instead of true.
 enum class PathMode : std::uint8_t { kRequired, kOptional, kPresence };
@@ -46,11 +47,15 @@ enum PathArgument : std::uint8_t { kRoot, kRootName, kFirstKey };
 }
 
 void refuse_placeholder(const Value& value) {
-  if (checks_placeholders && is_unchanged_value_placeholder(value)) {
-    throw_error(kUnchangedValueCode,
-                "the field has Debezium's placeholder of an unchanged value, which only a property "
-                "may read; if Debezium does not write the topic, set \"debezium\" to false");
+  if (checks_placeholders == false || !is_unchanged_value_placeholder(value)) return;
+  if (!checks_placeholders.has_value()) {
+    throw_error(kUnskippableCode,
+                "the field has Debezium's placeholder of an unchanged value; set \"debezium\" to "
+                "true to keep the stored value, or to false if Debezium does not write the topic");
   }
+  throw_error(kUnchangedValueCode,
+              "the field has Debezium's placeholder of an unchanged value, which only a property "
+              "may read; if Debezium does not write the topic, set \"debezium\" to false");
 }
 
 // The root's name is empty unless it is a message variable, whose null means that it is absent.
@@ -316,7 +321,7 @@ struct CheckInserter {
 
 }  // namespace
 
-void set_placeholder_checks(bool is_enabled) { checks_placeholders = is_enabled; }
+void set_placeholder_checks(std::optional<bool> is_enabled) { checks_placeholders = is_enabled; }
 
 std::span<const FunctionDefinition> list_mapping_functions() {
   static const auto kDefinitions =

@@ -27,8 +27,9 @@ inline constexpr std::string_view kUncheckedFunction = "unchecked";
 // The code of the error of reading a field that has Debezium's placeholder.
 inline constexpr ErrorCode kUnchangedValueCode = ErrorCode::kNotFound;
 
-// Whether this thread's later reads of fields fail with that code.
-void set_placeholder_checks(bool is_enabled);
+// Whether this thread's later reads of fields fail with that code. With nullopt, a read of a
+// placeholder fails with kUnskippableCode.
+void set_placeholder_checks(std::optional<bool> is_enabled);
 
 // The three functions above, for the binder. add_runtime_checks replaces their calls.
 std::span<const FunctionDefinition> list_mapping_functions();

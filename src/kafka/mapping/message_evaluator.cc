@@ -79,8 +79,8 @@ MappingExpression MessageEvaluator::compile_text(std::string_view text, TypeSet 
   }
   select_fields(bound.expression);
   collect_field_names(bound.expression, false);
-  is_debezium_ = options_.value_rules.is_debezium.value_or(
-      field_names_.all_names.contains("before") || field_names_.all_names.contains("after"));
+  if (field_names_.all_names.contains("before") || field_names_.all_names.contains("after"))
+    is_debezium_ = is_debezium_.value_or(true);
   MappingExpression compiled{compile_bound_expression(bound, checks_time_units),
                              find_value_path(bound.expression),
                              is_call_of(bound.expression, kOptionalFunction)};

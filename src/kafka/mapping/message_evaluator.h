@@ -51,7 +51,7 @@ class MessageEvaluator : private SubqueryResolver {
 
   MappingOptions options_;
   MappedFieldNames field_names_;
-  bool is_debezium_ = false;
+  std::optional<bool> is_debezium_ = options_.value_rules.is_debezium;
   std::vector<Discriminator> discriminators_;
   QuerySettings settings_;
   QueryPlan empty_plan_;
@@ -61,7 +61,7 @@ class MessageEvaluator : private SubqueryResolver {
   std::optional<MessageProjection> key_projection_;  // Absent if no expression reads the key.
   MessageProjection value_projection_;
   std::optional<MessageProjection> header_projection_;
-  MessageDecoder decoder_{options_.registry};
+  MessageDecoder decoder_{options_.registry, options_.value_rules};
 };
 
 }  // namespace epochgraph

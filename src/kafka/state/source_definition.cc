@@ -40,9 +40,11 @@ enum Field : std::uint8_t {
   kValueFormat,
   kSchemaRegistry,
   kLegacyIds,
-  kDebezium
+  kDebezium,
+  kAvroBytesLength,
+  kProtobufCountsMaps
 };
-using DefinitionFields = JsonFields<18>;
+using DefinitionFields = JsonFields<20>;
 constexpr DefinitionFields::Names kFieldNames = {"brokers",
                                                  "topic",
                                                  "start",
@@ -60,7 +62,9 @@ constexpr DefinitionFields::Names kFieldNames = {"brokers",
                                                  "value_format",
                                                  "schema_registry",
                                                  "legacy_ids",
-                                                 "debezium"};
+                                                 "debezium",
+                                                 "avro_bytes_length",
+                                                 "protobuf_counts_maps"};
 
 // The error does not repeat `text`, since a broker list may have been given a password.
 Status validate_characters(std::string_view description, std::string_view text,
@@ -285,11 +289,14 @@ SourceDefinition parse_fields(const DefinitionFields& fields) {
   if (definition.value_format > MessageFormat::kJson && definition.mapping.empty())
     throw_error(kInvalid, R"("value_format": "{}" needs a "mapping")",
                 get_format_name(definition.value_format));
-  if (fields.has_field(kLegacyIds))
-    definition.value_rules.has_legacy_ids =
-        fields.get_typed_field<bool>(kLegacyIds, "true or false");
-  if (fields.has_field(kDebezium))
-    definition.value_rules.is_debezium = fields.get_typed_field<bool>(kDebezium, "true or false");
+  const auto parse_rule = [&](Field field) -> std::optional<bool> {
+    if (!fields.has_field(field)) return std::nullopt;
+    return fields.get_typed_field<bool>(field, "true or false");
+  };
+  definition.value_rules = {.has_legacy_ids = parse_rule(kLegacyIds),
+                            .is_debezium = parse_rule(kDebezium),
+                            .has_bytes_length = parse_rule(kAvroBytesLength),
+                            .counts_map_entries = parse_rule(kProtobufCountsMaps)};
   if (fields.has_field(kSchemaRegistry))
     parse_registry(fields.get_field(kSchemaRegistry), definition);
   if ((needs_registry(definition.key_format) || needs_registry(definition.value_format)) &&
@@ -356,6 +363,10 @@ void write_definition_fields(JsonWriter& writer, const SourceDefinition& definit
   if (const ValueRules& rules = definition.value_rules; !definition.mapping.empty()) {
     if (rules.has_legacy_ids == true) writer.write_key("legacy_ids").write_bool(true);
     if (rules.is_debezium) writer.write_key("debezium").write_bool(*rules.is_debezium);
+    if (rules.has_bytes_length)
+      writer.write_key("avro_bytes_length").write_bool(*rules.has_bytes_length);
+    if (rules.counts_map_entries)
+      writer.write_key("protobuf_counts_maps").write_bool(*rules.counts_map_entries);
   }
   writer.write_key("mapping");
   definition.mapping.empty() ? writer.write_null() : writer.write_raw(definition.mapping);

@@ -13,7 +13,7 @@ namespace {
 constexpr char kSecondDefinitionVersion = 2;
 constexpr char kDefinitionVersion = 3;
 // The encoding of ValueRules(), which ends that of a SourceDefinition but not its record.
-constexpr std::string_view kAbsentValueRules("\0\0", 2);
+constexpr std::string_view kAbsentValueRules("\0\0\0\0", 4);
 
 struct DefinitionVersion1 {
   std::string brokers;
@@ -200,7 +200,8 @@ Result<TopicBinding> read_binding(const EpochTimeline& timeline, std::string_vie
 
 Result<ValueRules> read_value_rules(const EpochTimeline& timeline, std::string_view name) {
   const auto bytes = timeline.get_metadata().find_value(make_value_rules_key(name));
-  return bytes ? decode_source_record<ValueRules>(*bytes) : ValueRules{true, true};
+  return bytes ? decode_source_record<ValueRules>(*bytes)
+               : ValueRules{.has_legacy_ids = true, .is_debezium = true};
 }
 
 Result<std::vector<MetadataUpdate>> make_value_rule_updates(const EpochTimeline& timeline,
@@ -212,13 +213,16 @@ Result<std::vector<MetadataUpdate>> make_value_rule_updates(const EpochTimeline&
     if (requested == ValueRules()) return std::vector<MetadataUpdate>();
     return make_error(
         ErrorCode::kInvalidRequest,
-        R"("legacy_ids" and "debezium" need cluster version {}, but the cluster has version {})",
+        R"("legacy_ids", "debezium", "avro_bytes_length" and "protobuf_counts_maps" need )"
+        "cluster version {}, but the cluster has version {}",
         kFifthClusterVersion, version);
   }
   Result<ValueRules> rules = is_new_name ? ValueRules() : read_value_rules(timeline, name);
   RETURN_IF_ERROR(rules);
   if (requested.has_legacy_ids) rules->has_legacy_ids = requested.has_legacy_ids;
   if (requested.is_debezium) rules->is_debezium = requested.is_debezium;
+  if (requested.has_bytes_length) rules->has_bytes_length = requested.has_bytes_length;
+  if (requested.counts_map_entries) rules->counts_map_entries = requested.counts_map_entries;
   return std::vector<MetadataUpdate>{{make_value_rules_key(name), encode_source_record(*rules)}};
 }
 

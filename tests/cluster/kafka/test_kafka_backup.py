@@ -143,8 +143,11 @@ def test_many_large_definitions_fit_the_limits_of_their_cluster(
 
 def test_restored_source_keeps_its_value_rules(source: Source, restore_source: Restorer) -> None:
     mapping = [upsert_node(("Person", "value.id"))]
-    source.put_definition(mapping=mapping, debezium=False)
+    source.put_definition(
+        mapping=mapping, debezium=False, avro_bytes_length=True, protobuf_counts_maps=False
+    )
     restore_source(source)
     source.put_definition(mapping=mapping)
     status = source.get_status()
     assert status["debezium"] is False and "legacy_ids" not in status
+    assert status["avro_bytes_length"] is True and status["protobuf_counts_maps"] is False

@@ -1,0 +1,17 @@
+# WRONG-130: a nested Protobuf message of the Python serializer was decoded as its sibling
+
+**Found by.** A model tester of this release's decoder fixes. Release 0.3.0 does not have it.
+
+**Symptom.** With a registered `.proto` text and `use.latest.version`, a `Payment` after a `map<>` field was stored with the fields of a `Refund`.
+
+**Cause.** The fix of WRONG-93 inferred the producer's counting from the schema's form. Confluent's Python serializer counts a map's entry type however the schema was registered.
+
+**Fix.** `protobuf_counts_maps` decides. Without it, the decoder resolves the indexes both ways, and halts if they select two different messages; a map's entry type is no message. With `legacy_ids`, the default is the counting of 0.3.0.
+
+**Options.** Choosing the type that parses would be a guess, since siblings often have the same wire types. Requiring the field for each such schema would halt sources whose messages have one reading.
+
+**Cost.** A new source halts once at such a message. The unreleased record of a name's value rules has two more bytes, with WRONG-132.
+
+**Open.** A source with `legacy_ids` and without the field still has WRONG-93 for a Java producer. It cannot be told from a Python producer, whose source would halt at the upgrade. `test_legacy_ids_read_the_nested_message_of_a_java_producer` is the expected failure.
+
+**Test.** `AmbiguousProtobufIndexesNeedARule`, `test_restored_source_keeps_its_value_rules`.
