@@ -9,6 +9,7 @@
 #include "kafka/state/client_properties.h"
 #include "kafka/state/source_secrets.h"
 #include "resources/memory_budget.h"
+#include "rpc/metadata/upgrade_time.h"
 
 namespace epochgraph {
 namespace {
@@ -29,6 +30,19 @@ constexpr TimestampMs kCaughtUpLagMs = 1000;
 
 bool has_error_field(const Error& error, std::string_view name) {
   return std::ranges::any_of(error.fields, [&](const auto& field) { return field.name == name; });
+}
+
+// Returns a lower bound on the wall time at which `epoch` was committed.
+std::optional<TimestampMs> find_min_commit_time(const EpochTimeline& timeline, Epoch epoch,
+                                                TimestampMs wall_time) {
+  const TimelineEntry* entry = timeline.find_entry_from(epoch);
+  const std::optional<TimestampMs> timestamp =
+      entry != nullptr && entry->epoch == epoch
+          ? entry->timestamp
+          : find_min_timestamp(timeline.get_metadata().find_value(kUpgradeTimeKey), epoch);
+  if (!timestamp) return std::nullopt;
+  // Epoch time may be ahead of this gateway's wall clock.
+  return *timestamp - std::max<TimestampMs>(timeline.get_newest_entry().timestamp - wall_time, 0);
 }
 
 }  // namespace
@@ -76,7 +90,7 @@ void SourceConsumer::start_threads(ThreadGroup& threads, const Status& admission
   if (!decryption) monitor_error_ = decryption.get_error().message;
   if (!admission) monitor_error_ = admission.get_error().message;
   if (!cursors) next_halt_cause_ = cursors.get_error().message;
-  if (cursors && !source_.caught_up_time) initialize_caught_up_time(!cursors->empty());
+  if (cursors) initialize_caught_up_time(!cursors->empty());
   run_tick();
   if (!decryption || !admission || !cursors) return;
   threads.start_thread([&context = context_, source, cursors = *cursors, channel = channel_] {
@@ -88,12 +102,21 @@ void SourceConsumer::start_threads(ThreadGroup& threads, const Status& admission
   });
 }
 
+// A gateway of release 0.3.0 advances the watermark without the saved time, so the latest of the
+// lower bounds applies.
 void SourceConsumer::initialize_caught_up_time(bool has_positions) {
+  std::optional<TimestampMs>& time = source_.caught_up_time;
+  const TimestampMs wall_time = context_.loop.get_wall_time();
+  const SourceWatermark watermark = source_.progress.watermark;
+  if (!has_positions) {
+    time = time.value_or(wall_time);
+    return;
+  }
+  if (watermark == SourceWatermark()) return;
+  time = std::max(time, find_min_commit_time(context_.get_timeline(), watermark, wall_time));
   const std::optional<std::int64_t> lag_ms =
-      has_positions ? context_.gateway.get_freshness().find_source_lag_ms(
-                          source_.progress.watermark, context_.loop.get_time())
-                    : 0;
-  if (lag_ms) source_.caught_up_time = context_.loop.get_wall_time() - *lag_ms;
+      context_.gateway.get_freshness().find_source_lag_ms(watermark, context_.loop.get_time());
+  if (lag_ms) time = std::max(time, std::optional(wall_time - *lag_ms));
 }
 
 void SourceConsumer::append_caught_up_time_update(std::vector<MetadataUpdate>& updates) const {

@@ -285,6 +285,8 @@ Result<Updates> SourceRegistry::build_put_updates(const std::string& name,
   } else {
     record_start_offsets(source.definition.start_offsets, *lookup.end_offsets, *binding);
     has_new_offsets = true;
+    // The start may precede the messages that the watermark describes.
+    if (!has_positions && source.definition.start_time) source.progress.watermark = {};
     if (binding->identity == TopicIdentity()) binding->identity = lookup.identity;
     is_binding_changed = true;
   }

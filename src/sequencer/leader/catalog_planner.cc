@@ -4,6 +4,8 @@
 
 #include <algorithm>
 
+#include "rpc/metadata/source_streams.h"
+#include "rpc/metadata/upgrade_time.h"
 #include "sequencer/leader/load_activity.h"
 #include "sequencer/membership/member_updates.h"
 #include "sequencer/membership/membership.h"
@@ -19,11 +21,24 @@ constexpr Duration kVoterPlanningInterval = 5ms;
 // The hashes of streams take at most this fraction of any sequencer's memory limit.
 constexpr std::uint64_t kWindowMemoryDivisor = 16;
 
+void record_upgrade_time(const EpochHistory& history, LogTail& tail) {
+  if (tail.catalog->cluster_version >= kFifthClusterVersion ||
+      tail.metadata.find_value(kUpgradeTimeKey) ||
+      !tail.metadata.find_key_with_prefix(kSourceLeasePrefix)) {
+    return;
+  }
+  // Epoch 0 has no timestamp.
+  const EpochRecord& record = history.get_retained_record(history.find_retained_index(Epoch(1)));
+  tail.add_metadata({{std::string(kUpgradeTimeKey),
+                      encode_to_string(UpgradeTime{record.position.epoch, record.timestamp})}});
+}
+
 }  // namespace
 
 void CatalogPlanner::plan_epoch(MonotonicTime now) {
   undo_splits_of_deleted_nodes();
   abort_idle_load(tail_, settings.erasure.get_load_idle_timeout());
+  record_upgrade_time(history, tail_);
   plan_periodic_changes(now);
   adapt_catalog_to_records(now);
 }
