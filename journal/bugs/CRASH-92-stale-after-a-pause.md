@@ -14,5 +14,13 @@
 
 **Test.** `BacklogOfStallIsAppliedAtFullSpeedUnderContinuingLoad`: stalls of 1, 7, 20 and 70 s at 60, 80 and 200% of the capacity. It replaces `BacklogOfStallShrinksUnderOverload`, which
 required that nine tenths of the capacity go to new events, and allowed 50 s for a stall of 2 s.
+A model tester found that the replacement passed without the rule of a tenth, and had no window above `min_backlog_bytes`. Two tests at 50 MB/s cover these:
+
+| Mutation | `BacklogOfShortStallShrinksByATenthOfTheAppliedBytes` | `FastPartitionAdmitsTwoSecondsOfEventsDuringCatchUp` |
+| --- | --- | --- |
+| No tenth is repaid | Fails | Passes |
+| Only the fixed allowance | Fails | Passes |
+| Only the tenth | Fails | Fails |
+| A catch-up has no window of the target lag | Fails | Fails |
 
 **Cost.** After a long stall near the capacity, producers get `THROTTLED` until the backlog is applied. They could not have been acknowledged earlier.

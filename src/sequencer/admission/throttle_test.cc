@@ -86,6 +86,33 @@ TEST(ThrottleTest, BacklogOfStallIsAppliedAtFullSpeedUnderContinuingLoad) {
   }
 }
 
+// At 50 MB/s, the window of the target lag is 25 MB, which exceeds min_backlog_bytes.
+TEST(ThrottleTest, BacklogOfShortStallShrinksByATenthOfTheAppliedBytes) {
+  Pipeline pipeline;
+  pipeline.run_for(5s, 100, 50);
+  pipeline.run_for(300ms, 100, 0);
+  const std::uint64_t stall_backlog = pipeline.get_backlog();
+  pipeline.run_for(1s, 100, 50);
+  EXPECT_NEAR(pipeline.get_backlog(), stall_backlog + (25 - 5) * kMegabyte, kMegabyte);
+  EXPECT_NEAR(pipeline.run_for(500ms, 100, 50), 45, 1);
+  pipeline.run_for(1500ms, 100, 50);
+  EXPECT_NEAR(pipeline.get_backlog(), 25 * kMegabyte, kMegabyte);
+}
+
+TEST(ThrottleTest, FastPartitionAdmitsTwoSecondsOfEventsDuringCatchUp) {
+  for (const Duration stall_duration : {2s, 7s}) {
+    SCOPED_TRACE(fmt::format("stall of {} s", stall_duration / 1s));
+    Pipeline pipeline;
+    pipeline.run_for(5s, 100, 50);
+    pipeline.run_for(stall_duration, 100, 0);
+    pipeline.run_for(pipeline.get_backlog() / 50 * 1us, 100, 50);
+    EXPECT_NEAR(pipeline.get_backlog(), 100 * kMegabyte, 2 * kMegabyte);
+    pipeline.run_for(1600ms, 100, 50);
+    EXPECT_NEAR(pipeline.get_backlog(), 25 * kMegabyte, kMegabyte);
+    EXPECT_NEAR(pipeline.run_for(5s, 100, 50), 50, 1);
+  }
+}
+
 TEST(ThrottleTest, StopsAtLogSizeLimit) {
   Pipeline pipeline{.settings = {.max_log_bytes = 10 * kMegabyte}};
   pipeline.run_for(2s, 20, 50);
