@@ -8,7 +8,7 @@
 
 **Option.** A reservation alone would turn the abort into a wait without end.
 
-**Left.** One code is never divided, so a list whose edges nearly all have one neighbour or one time still takes 32 bytes per edge.
+**Left.** One code was never divided, so a list whose edges nearly all had one neighbour or one time still took 32 bytes per edge. [CRASH-140](CRASH-140-hub-with-a-frequent-neighbor.md) has the fix.
 
 **Tests.** `test_restart_with_unchanged_limit_loads_hub`, `BulkBuildTest.IndexesOfSeveralPassesAreComplete`.
 

@@ -38,7 +38,7 @@ class HashedPairSet {
 
   // Prepares an empty set for load_entries.
   void create_slots(std::uint64_t entry_count);
-  // `entries` are ordered by code and value, and their slots are empty.
+  // `entries` are ordered by code and value, and none precedes an entry of the set.
   void load_entries(std::span<const Entry> entries);
   // These free no branch.
   void add_entry(const Entry& entry);

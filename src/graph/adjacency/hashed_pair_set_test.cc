@@ -120,6 +120,24 @@ TEST_F(HashedPairSetTest, StoresFrequentCodesAndEqualEntries) {
   });
 }
 
+TEST_F(HashedPairSetTest, LoadsChunksThatDivideSlotsAndEqualEntries) {
+  for (int index = 0; index < 6000; ++index) {
+    const std::array<Entry, 3> choices{
+        {{0x400000, 5}, {0x400001, draw_bits(9)}, {draw_code(), draw_bits(9)}}};
+    reference_.emplace(choices[index % 3].code, choices[index % 3].value);
+  }
+  for (const auto& [code, value] : reference_) entries_.push_back({code, value});
+  set_.create_slots(entries_.size());
+  for (std::span<const Entry> rest = entries_; !rest.empty();) {
+    const std::size_t chunk_size = std::min<std::size_t>(rest.size(), 1 + random_() % 300);
+    set_.load_entries(rest.first(chunk_size));
+    rest = rest.subspan(chunk_size);
+  }
+  while (!entries_.empty() && !HasFailure()) verify_code(remove_random_entry());
+  sweep_set(true);
+  EXPECT_EQ(arena_.get_used_bytes(), 0U);
+}
+
 TEST_F(HashedPairSetTest, ReadOrUpdateOfACorruptedArrayAborts) {
   const std::vector<Entry> entries{{1, 10}, {2, 20}};
   PackedPairs* array = PackedPairs::create_array(entries, arena_);

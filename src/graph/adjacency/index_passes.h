@@ -5,7 +5,6 @@
 #include <absl/functional/function_ref.h>
 
 #include <cstdint>
-#include <span>
 #include <vector>
 
 #include "graph/adjacency/pair_set.h"
@@ -14,7 +13,7 @@ namespace epochgraph::graph_internal {
 
 // A power of two.
 std::size_t count_index_passes(std::uint64_t row_count);
-// The temporary memory and the size of the indexes, unless most entries have one code.
+// The temporary memory and the size of the indexes.
 std::uint64_t estimate_index_build_bytes(std::uint64_t row_count);
 
 class IndexPasses {
@@ -27,15 +26,15 @@ class IndexPasses {
   IndexPasses(std::uint64_t row_count, int code_bit_count)
       : row_count_(row_count), code_bit_count_(code_bit_count) {}
 
-  // Both visit the sorted entries of increasing ranges of codes. In the first, the codes of a pass
-  // share their leading bits. The second suits any distribution.
-  void sort_hashes(EntrySource source, PassVisitor visitor) const;
+  // Visits all entries in sorted order, in chunks of bounded size. Only a code with at least
+  // kChunkEntryCount entries is in several chunks, and those contain no other code.
   void sort_codes(EntrySource source, PassVisitor visitor) const;
 
+  static constexpr std::size_t kChunkEntryCount = 1 << 14;
+
  private:
-  // `bounds` has the least code of each pass but the first.
-  void run_passes(std::span<const std::int64_t> bounds, EntrySource source,
-                  PassVisitor visitor) const;
+  // The least code of each pass but the first: the distinct quantiles of a sample.
+  std::vector<std::int64_t> choose_bounds(EntrySource source) const;
 
   std::uint64_t row_count_;
   int code_bit_count_;

@@ -129,7 +129,9 @@ void ListIndex::index_list(Store& store, const NodeRecord& node, const Adjacency
     });
   };
   IndexPasses(timed_count, kHashBits)
-      .sort_hashes(visit_ids, [&](std::vector<PairSet::Entry>& entries) {
+      .sort_codes(visit_ids, [&](std::vector<PairSet::Entry>& entries) {
+        // A further chunk of a frequent code, which may be too short to count as frequent itself.
+        if (!shared_hashes.empty() && entries.front().code == shared_hashes.back()) return;
         std::ranges::copy(remove_frequent_codes(entries, timed_count),
                           std::back_inserter(shared_hashes));
         index.by_id_.load_entries(entries);
@@ -365,7 +367,7 @@ void ListIndex::start_neighbor_index(const AdjacencyList& list) {
     visit_keys(list.tree, [&](const EdgeKey& key) { visitor(make_neighbor_entry(key)); });
   };
   by_neighbor_.create_slots(list.row_count);
-  IndexPasses(list.row_count, kHashBits).sort_hashes(visit_neighbors, [&](const auto& entries) {
+  IndexPasses(list.row_count, kHashBits).sort_codes(visit_neighbors, [&](const auto& entries) {
     by_neighbor_.load_entries(entries);
   });
   compute_row_counts(*list.tree.get_branch());

@@ -42,12 +42,20 @@ void PairSet::load_entries(std::span<const Entry> entries) {
   const Arena::DerivedScope scope(*arena_);
   // The inserts that follow are uniformly distributed, so full blocks would all split at once.
   constexpr std::size_t kLoadedRowCount = kMaxBlockRowCount * 7 / 8;
+  const auto find_run_end = [&](auto first) {
+    return std::find_if(first, entries.end(), [&](const Entry& other) { return other != *first; });
+  };
+  auto entry = entries.begin();
+  // Equal entries share one row, also if an earlier call has loaded some of them.
+  if (!is_empty() && !entries.empty() && has_entry(entries.front())) {
+    entry = find_run_end(entry);
+    change_count(entries.front(), entry - entries.begin());
+  }
   RowBuffer& rows = get_scratch_rows();
-  for (auto entry = entries.begin(); entry != entries.end();) {
+  while (entry != entries.end()) {
     rows.reset_rows(kCountColumn + 1);
     while (entry != entries.end() && rows.get_row_count() < kLoadedRowCount) {
-      const auto end =
-          std::find_if(entry, entries.end(), [&](const Entry& other) { return other != *entry; });
+      const auto end = find_run_end(entry);
       rows.insert_row(rows.get_row_count(), make_row(*entry, end - entry));
       entry = end;
     }

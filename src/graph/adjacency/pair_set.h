@@ -32,7 +32,7 @@ class PairSet {
   EdgeTree get_tree() const { return tree_; }
   // False while emptied blocks await the sweep.
   bool is_empty() const { return tree_.is_null(); }
-  // `entries` are ordered by code and value, and follow those of the set.
+  // `entries` are ordered by code and value, and none precedes an entry of the set.
   void load_entries(std::span<const Entry> entries);
   // These free no branch, like every update that the applier makes.
   void change_count(const Entry& entry, std::int64_t difference);

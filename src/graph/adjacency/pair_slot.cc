@@ -40,8 +40,14 @@ std::vector<PairSlot::Entry> PairSlot::take_packed_entries(const Storage& storag
 
 void PairSlot::load_entries(std::span<const Entry> entries, const Storage& storage) {
   if (entries.empty()) return;
+  if (is_packed()) {
+    std::vector<Entry> all_entries = take_packed_entries(storage);
+    all_entries.insert(all_entries.end(), entries.begin(), entries.end());
+    return load_entries(all_entries, storage);
+  }
   const Arena::DerivedScope scope(*storage.arena);
-  if (PackedPairs* array = PackedPairs::create_array(entries, *storage.arena))
+  if (PackedPairs* array =
+          bits_ == 0 ? PackedPairs::create_array(entries, *storage.arena) : nullptr)
     return set_array(array);
   update_set(storage, [&](PairSet& set) { set.load_entries(entries); });
 }

@@ -24,7 +24,7 @@ class PairSlot {
     UndoLog* log;
   };
 
-  // Requires an empty slot. `entries` are ordered by code and value.
+  // `entries` are ordered by code and value, and none precedes an entry of the slot.
   void load_entries(std::span<const Entry> entries, const Storage& storage);
   // These free no branch.
   void add_entry(const Entry& entry, const Storage& storage);

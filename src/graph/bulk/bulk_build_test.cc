@@ -186,6 +186,38 @@ TEST(BulkBuildTest, IndexesOfSeveralPassesAreComplete) {
   }
 }
 
+TEST(BulkBuildTest, IndexesWithAFrequentNeighborIdOrTimeAreComplete) {
+  // The last chunk of the frequent code has 3 entries.
+  constexpr std::int64_t kFrequentCount = 30 * graph_internal::IndexPasses::kChunkEntryCount + 3;
+  constexpr std::int64_t kEdgeCount = 530'000;
+  const auto catalog = std::make_shared<const Catalog>(make_catalog(kSchema, 1));
+  const std::vector<RunPart> no_parts;
+  const auto replicated = *build_replicated_store(make_input(catalog, 1, 1, no_parts));
+  for (const std::string_view frequent_field : {"neighbor", "id", "time"}) {
+    SCOPED_TRACE(frequent_field);
+    std::string records;
+    for (std::int64_t index = 0; index < kEdgeCount; ++index) {
+      const auto get_value = [&](std::string_view field) {
+        return field == frequent_field && index < kFrequentCount ? 7 : index + 8;
+      };
+      const std::int64_t id =
+          frequent_field == "time" ? index : std::bit_cast<std::int64_t>(mix_bits(get_value("id")));
+      append_record(
+          {Operation::kUpsertEdge,
+           {LabelId(), Scalar::make_int(0)},
+           {LabelId(), Scalar::make_int(get_value("neighbor"))},
+           EdgeTypeId(),
+           Scalar::make_int(id),
+           {{PropertyId(0), Scalar::make_timestamp(1'800'000'000'000 + get_value("time") % 5000)}}},
+          records);
+    }
+    const std::vector<RunPart> parts = split_run(records, *catalog)->partitions;
+    const BuiltPartition built =
+        *build_partition(kPartition, make_input(catalog, 1, 1, parts), replicated);
+    EXPECT_TRUE(get_or_throw(built.partition->verify_indexes(kUnlimitedWork)).is_pass_complete);
+  }
+}
+
 // With merge rules, string ids, expiry and replicated indexes.
 TEST(BulkBuildTest, PassesGiveTheSameGraphForRandomUpserts) {
   for (std::uint64_t seed = 0; seed < 4; ++seed) {
