@@ -398,6 +398,21 @@ TEST_F(CommandTest, ChangeThatDisablesAStoredQueryIsRefused) {
            {"MATCH (:A)-[:USED]->(d) RETURN properties(d)['n']", device_drop},
            {"MATCH (d) WHERE d:Device RETURN d.n", device_drop},
            {"MATCH (a:A) RETURN COUNT { (a)-[:USED]->(d) WHERE d.n > 5 }", device_drop},
+           {"MATCH p = (:A)-[:USED]->() RETURN last(nodes(p)).n", device_drop},
+           {"MATCH p = (:A)-[:USED]->() RETURN nodes(p)[1]['n']", device_drop},
+           {"MATCH p = (:A)-[:USED]->() RETURN properties(last(nodes(p)))['n']", device_drop},
+           {"MATCH (d) WHERE d.n > 1 MATCH (:A)-[:USED]->(d) RETURN count(*)", device_drop},
+           {"MATCH (d) WITH d, d {.*} AS m MATCH (:A)-[:USED]->(d) RETURN m.n", device_drop},
+           {"MATCH (d) WHERE (d)<-[:USED]-() RETURN d.n", device_drop},
+           {"MATCH (d) WHERE NOT d:A RETURN d.n", device_drop},
+           {"MATCH (d:Device) RETURN reduce(x = d, y IN [1] | x.n)", device_drop},
+           {"MATCH (d:Device) RETURN coalesce($p, d)['n']", device_drop},
+           {"CALL { MATCH (d) RETURN d } WITH d ORDER BY d.n LIMIT 1 RETURN d.id", device_drop},
+           {"MATCH (:A)((a)-->(d) WHERE d.n > 1){1,2}() RETURN count(*)", device_drop},
+           {"MATCH (:A)-->(d) RETURN sum(d.n)", device_drop},
+           {"MATCH (:A)-[e*1..2]->(:Device) RETURN [x IN e | x.n]", edge_drop},
+           {"MATCH (:A)-[*1..2 {n: 1}]->(:Device) RETURN count(*)", edge_drop},
+           {"MATCH (:A)-[r]->() RETURN sum(r.n)", type_drop},
            {"MATCH (:A)-[r]->(:Device) RETURN sum(r.n)", edge_drop},
            {"MATCH p = (:A)-->(:Device) RETURN [x IN relationships(p) | x.n]", edge_drop},
            {"MATCH (:A)-->(d:Device) RETURN count(d)", type_drop},
@@ -407,8 +422,17 @@ TEST_F(CommandTest, ChangeThatDisablesAStoredQueryIsRefused) {
     EXPECT_THAT(response.body, HasSubstr(R"(query set \"s\" invalid)")) << query;
     if (response.status == 200) apply_requests({make_schema(kProperty, kProperty)});
   }
-  apply_requests(
-      {make_set_request("MATCH (:A)-->(d) RETURN d.n"), device_drop, make_schema("", "", false)});
+  for (const char* query :
+       {"MATCH (:A)-[r:E]->(d) RETURN d.n, r.n, properties(d)['n']",
+        "MATCH (d) MATCH (d:A) RETURN d.n", "MATCH (d) WHERE d:A RETURN d.n",
+        "MATCH (:A)-->(d) RETURN d.id, properties(d), {m: 1}.m",
+        "MATCH (:A)-[e:E*1..2]->() WHERE all(x IN e WHERE x.n > 1) RETURN count(*)",
+        "MATCH (d) WITH {n: d.id} AS m RETURN m.n",
+        "UNWIND $rows AS row MATCH (d) RETURN row.n, $p.n, [x IN $rows | x['n']]"}) {
+    SCOPED_TRACE(query);
+    apply_requests({make_schema(kProperty, kProperty), make_set_request(query), device_drop,
+                    make_schema("", "", false)});
+  }
 }
 
 TEST_F(CommandTest, ConcurrentRequestsWithoutAConditionAllSucceed) {

@@ -9,6 +9,7 @@
 #include "gateway/commands/command_runner.h"
 #include "gateway/view/epoch_timeline.h"
 #include "query/planner/planner.h"
+#include "query/planner/property_reads.h"
 #include "rpc/metadata/query_set_keys.h"
 
 namespace epochgraph {
@@ -102,6 +103,12 @@ std::string describe_breakage(std::string_view text, const CatalogPtr& current,
   }
   if (count_unmatchable_variables((*after)->query) > count_unmatchable_variables((*before)->query))
     return "one of its patterns could never match";
+  for (const DeclaredProperty& property : list_read_properties((*before)->query, current->schema)) {
+    if (is_declared(property, changed->schema)) continue;
+    return fmt::format("it may read the property {} of the {} {}, which the change removes",
+                       quote_text(property.name), property.is_of_edge ? "edge type" : "label",
+                       quote_text(property.owner_name));
+  }
   return {};
 }
 

@@ -16,9 +16,9 @@ void put_query_set(Gateway& gateway, std::string name, QuerySet set, const Clien
 void delete_query_set(Gateway& gateway, const std::string& name, const ClientCommand& client,
                       EpochCallback callback);
 
-// Fails with kInvalidSchema if, under `changed`, a query of `table` would be invalid, would read a
-// property that is always null, or would have a pattern that never matches. Whatever already holds
-// under `current` prevents no change. Threads: any.
+// Fails with kInvalidSchema if, under `changed`, a query of `table` would be invalid, would lose a
+// property that it may read, would read one that is always null, or would have a pattern that never
+// matches. Whatever already holds under `current` prevents no change. Threads: any.
 Status check_sets_stay_valid(const QuerySetTable& table, const CatalogPtr& current,
                              const CatalogPtr& changed, const QuerySettings& settings);
 

@@ -109,9 +109,7 @@ void collect_uses(const Expression& expression, std::map<Slot, VariableUse>& use
 
 bool is_volatile_clause(const Clause& clause) {
   bool is_found = false;
-  visit_clause(
-      clause, [&](const Expression& expression) { is_found |= is_volatile(expression); },
-      [](VariableId) {});
+  visit_expressions(clause, [&](const Expression& root) { is_found |= is_volatile(root); });
   return is_found;
 }
 
@@ -209,6 +207,10 @@ bool ignores_multiplicity(std::span<const Clause> clauses, bool is_ignored_at_en
     }
   }
   return is_ignored_at_end;
+}
+
+void visit_expressions(const Clause& clause, ExpressionVisitor visitor) {
+  visit_clause(clause, visitor, [](VariableId) {});
 }
 
 void rewrite_expressions(Clause& clause, absl::FunctionRef<void(Expression&)> rewrite) {

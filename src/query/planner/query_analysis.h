@@ -49,6 +49,8 @@ std::map<Slot, VariableUse> find_variable_uses(std::span<const Clause> clauses,
 // `is_ignored_at_end` tells the same of whatever consumes their output.
 bool ignores_multiplicity(std::span<const Clause> clauses, bool is_ignored_at_end);
 
+// Calls `visitor` with each top-level expression of `clause` that can read the graph.
+void visit_expressions(const Clause& clause, absl::FunctionRef<void(const Expression&)> visitor);
 // Calls `rewrite` with each top-level expression of `clause`.
 void rewrite_expressions(Clause& clause, absl::FunctionRef<void(Expression&)> rewrite);
 
