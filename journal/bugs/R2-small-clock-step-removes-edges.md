@@ -8,6 +8,8 @@ Edges expired that much early, and after the correction, queries with `datetime(
 **Fix.** A member adopts a step of over 2 s only if its monotonic clock does not contradict it: as the downtime of a reboot, or as the return to an earlier offset.
 Any other step is unconfirmed, from 2 s after the moment at which it used to be adopted. Queries therefore see it about as soon as before.
 
+A model tester of the clocks showed that each new leader restarted that delay, so `timestamp()` stayed late under frequent elections. A new leader now takes the step's age from its own clock, if that agrees with the majority's.
+
 | Rejected by argument | Reason |
 | --- | --- |
 | Slew at 1% | A step that stays wrong still removes edges, and 10 minutes take 17 hours. |
@@ -18,4 +20,4 @@ Any other step is unconfirmed, from 2 s after the moment at which it used to be 
 
 **Cost.** After a pause of most sequencers' virtual machines with frozen clocks, the status has a problem until `POST /v1/clock`. Queries and checkouts continue.
 
-**Tests.** `SmallStepOfRunningClocksNeedsConfirmation` and `CorrectedSmallStepDestroysNoEdge`. Four tests of `ClockTest` need a member that adopts a step, and now reboot the members during it.
+**Tests.** `LeaderChangeDoesNotRestartTheDelayOfAStep`, `SmallStepOfRunningClocksNeedsConfirmation` and `CorrectedSmallStepDestroysNoEdge`. Four tests of `ClockTest` need a member that adopts a step, and now reboot the members during it.

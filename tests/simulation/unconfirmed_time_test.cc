@@ -213,6 +213,30 @@ TEST_P(SuppressionTimeTest, StepOfRunningClocksShortensNoLaterSuppression) {
   EXPECT_TRUE(is_upsert_suppressed(-10));
 }
 
+TEST_P(SuppressionTimeTest, AdoptionOfADowntimeShortensNoLaterSuppression) {
+  suppress_node(-10, "PT1S");
+  const Duration step = GetParam() ? 20s : 50s;
+  // Each member reboots during the step, and so adopts it later as its downtime.
+  for (const ServerId member : sequencers) {
+    simulator.get_server(member).cut_power();
+    simulator.get_server(member).conditions.wall_clock_offset = step;
+    ASSERT_TRUE(simulator.get_server(member).disk.remove_file("/data/sequencer/clock"));
+    cluster.restart_server(member);
+    run_for(5s);
+    set_clock_error(0s);
+  }
+  run_for(1s);
+  clock_error_ = step;
+  set_clock_error(step);
+  run_for(1s);
+  suppress_node(-11, "PT60S");
+  run_for(55s);
+  EXPECT_EQ(check_reads(step).time_offset_ms, 0);
+  EXPECT_TRUE(is_upsert_suppressed(-11));
+  run_for(7s);
+  EXPECT_FALSE(is_upsert_suppressed(-11));
+}
+
 TEST_P(SuppressionTimeTest, LaterGapDoesNotPostponeASuppression) {
   suppress_node(-10, "PT1S");
   cut_power(GetParam() ? 20min : 2min);

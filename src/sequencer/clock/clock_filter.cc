@@ -22,6 +22,13 @@ std::int64_t compute_max_step_ms(const Schema& schema) {
   return std::max(max_step_ms, kMinLargeStepMs);
 }
 
+std::int64_t ClockFilter::compute_step_age_ms(const ClockReading& reading) const {
+  if (!pending_step_ || std::abs(reading.wall_time - reading.uptime_ms - pending_step_->offset_ms) >
+                            kClockToleranceMs)
+    return 0;
+  return reading.uptime_ms - pending_step_->start_uptime_ms;
+}
+
 void ClockFilter::record_reading(const ClockReading& reading, TimestampMs epoch_time,
                                  std::int64_t max_step_ms) {
   const auto& [uptime_ms, wall_time] = reading;

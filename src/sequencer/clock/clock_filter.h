@@ -41,6 +41,8 @@ class ClockFilter {
                       std::int64_t max_step_ms);
 
   std::int64_t get_offset_ms() const { return offset_ms_; }
+  // For how long the wall clock has shown the step that is not adopted; 0 without one.
+  std::int64_t compute_step_age_ms(const ClockReading& reading) const;
   // See ClockStatus::recent_step_ms.
   std::int64_t get_recent_step_ms() const { return recent_step_ms_; }
 

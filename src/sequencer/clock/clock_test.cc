@@ -127,6 +127,19 @@ TEST_F(ClockTest, SmallStepOfRunningClocksNeedsConfirmation) {
   }
 }
 
+TEST_F(ClockTest, LeaderChangeDoesNotRestartTheDelayOfAStep) {
+  set_offset(5min);
+  cluster.run_for(20s);
+  SimulatedLoop& loop = cluster.simulator.get_server(cluster.wait_for_leader()).get_loop();
+  loop.pause_tasks();
+  cluster.run_for(3s);
+  loop.resume_tasks();
+  cluster.run_for(3s);
+  EXPECT_FALSE(is_time_unconfirmed());
+  cluster.run_for(8s);
+  EXPECT_TRUE(is_time_unconfirmed());
+}
+
 TEST_F(ClockTest, SmallStepAtARebootIsAdoptedAndSurvivesRestart) {
   reboot_members_during_step(55s);
   set_offset(55s);

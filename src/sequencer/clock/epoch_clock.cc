@@ -1,6 +1,7 @@
 #include "sequencer/clock/epoch_clock.h"
 
 #include <algorithm>
+#include <utility>
 
 #include "base/bytes.h"
 #include "model/record.h"
@@ -92,14 +93,15 @@ TimestampMs EpochClock::advance_timestamp(const GroupTime& group, TimestampMs mi
   // Epoch time that has caught up with the clocks continues from the last read time.
   if (min_read_time - timestamp_ <= 2 * kMaxReadLeadMs)
     timestamp_ = std::max(timestamp_, min_read_time);
-  advance_time_ = now;
+  const bool is_first_epoch = !std::exchange(advance_time_, now);
   min_seal_time_ = timestamp_ - time > kMaxLeadMs ? now + 2ms : now;
 
   lead_ms_ = timestamp_ - wall_time;
   if (lead_ms_ >= -kMaxHealthySkewMs && lead_ms_ <= kMinLargeStepMs) {
     gap_start_time_.reset();
   } else if (!gap_start_time_) {
-    gap_start_time_ = now;
+    // A change of the leader does not restart the delay of a step.
+    gap_start_time_ = is_first_epoch ? now - group.step_age_ms * 1ms : now;
   }
   const bool is_unconfirmed =
       gap_start_time_ && (previous.is_unconfirmed || !group.majority_time ||

@@ -21,6 +21,8 @@ struct GroupTime {
   // The bounds of the majority's wall time, whatever the clocks of the voters that are down show.
   TimestampMs min_wall_time = kMinTimestampMs;
   TimestampMs max_wall_time = kMaxTimestampMs;
+  // The age of the step that has brought this member's wall clock to the majority's, if any.
+  std::int64_t step_age_ms = 0;
 
   bool is_majority_running() const { return min_wall_time > kMinTimestampMs; }
 };

@@ -32,6 +32,9 @@ class MemberClock {
   // group.
   std::optional<TimestampMs> get_reference_time() const;
   std::int64_t get_recent_step_ms() const { return filter_.get_recent_step_ms(); }
+  std::int64_t compute_step_age_ms() const {
+    return filter_.compute_step_age_ms({get_uptime_ms(), get_wall_time()});
+  }
 
  private:
   std::int64_t get_uptime_ms() const { return context_.loop.get_boot_time().uptime / 1ms; }

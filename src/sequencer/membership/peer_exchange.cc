@@ -177,6 +177,8 @@ std::optional<GroupTime> PeerExchange::compute_group_time(
   std::ranges::sort(times, std::greater<>());
   std::ranges::sort(wall_times, std::greater<>());
   GroupTime group{.majority_wall_time = wall_times[majority_index]};
+  if (std::abs(clock_.get_wall_time() - group.majority_wall_time) <= kClockToleranceMs)
+    group.step_age_ms = clock_.compute_step_age_ms();
   if (times.size() > majority_index) group.majority_time = times[majority_index];
   if (!times.empty()) group.latest_time = times.front();
   std::ranges::sort(running_wall_times, std::greater<>());
