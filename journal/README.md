@@ -293,6 +293,7 @@ One entry for each bug: who found it, its cause, the fix and its test. The READM
 - [LOSS-98: an expired tombstone is passed silently](bugs/LOSS-98-expired-tombstone.md)
 - [LOSS-99: a running source reads on in a replaced log](bugs/LOSS-99-replaced-log-with-same-leader-epoch.md)
 - [LOSS-101: a topic's timestamps were cut to milliseconds before they became ids](bugs/LOSS-101-topic-timestamp-ids.md)
+- [LOSS-110: Debezium's placeholder in a flattened record overwrote a stored value](bugs/LOSS-110-placeholder-in-flattened-record.md)
 - [WRONG-1: a deposed Kafka leader made stale data look fresh](bugs/WRONG-1-deposed-kafka-leader.md)
 - [WRONG-2: a gateway whose clocks stood still served old data as fresh](bugs/WRONG-2-frozen-gateway.md)
 - [WRONG-3: deleted nodes returned after a halt or an added partition](bugs/WRONG-3-node-deletes-after-halt.md)
@@ -408,6 +409,9 @@ One entry for each bug: who found it, its cause, the fix and its test. The READM
 - [WRONG-110: `backup recover` forgot the epochs that an earlier restore had lost](bugs/WRONG-110-recovery-forgets-epoch-gaps.md)
 - [WRONG-111: a repeated `import` called rows loaded that a suppression had discarded](bugs/WRONG-111-import-after-a-suppression.md)
 - [WRONG-112: Debezium's placeholder was dropped from other topics](bugs/WRONG-112-placeholder-in-plain-topic.md)
+- [WRONG-130: a nested Protobuf message of the Python serializer was decoded as its sibling](bugs/WRONG-130-protobuf-indexes-of-python.md)
+- [WRONG-131: a whole decimal from 2^53 on got integer arithmetic](bugs/WRONG-131-large-decimal-arithmetic.md)
+- [WRONG-132: the length of Avro's root "bytes" became part of the value](bugs/WRONG-132-avro-bytes-with-a-length.md)
 - [WRONG-150: a new leader forgot a gap of over 6.5 hours beside one slow clock and one stopped sequencer](bugs/WRONG-150-new-leader-forgets-a-long-gap.md)
 - [CRASH-1: node deletes aborted every server, and again at each restart](bugs/CRASH-1-node-deletes-exhaust-memory.md)
 - [CRASH-2: deleting a hub while memory was short aborted all replicas](bugs/CRASH-2-hub-delete-exhausts-memory.md)
@@ -499,18 +503,34 @@ One entry for each bug: who found it, its cause, the fix and its test. The READM
 - [CRASH-86: a source never reads again after its broker's pause](bugs/CRASH-86-source-stops-after-fencing.md)
 - [CRASH-87: one Protobuf message ended every gateway](bugs/CRASH-87-protobuf-schema-ends-gateways.md)
 - [CRASH-88: the bulk load or restore of a hub aborted every replica](bugs/CRASH-88-bulk-load-of-a-hub.md)
+- [CRASH-89: uncharged memory aborts servers during a bulk load or a restart](bugs/CRASH-89-uncharged-memory-of-bulk-loads.md)
 - [CRASH-90: upserts stayed throttled after all nodes were deleted](bugs/CRASH-90-memory-of-an-emptied-graph.md)
+- [CRASH-91: a gateway's freed heap becomes resident again](bugs/CRASH-91-freed-heap-becomes-resident.md)
 - [CRASH-92: under overload, reads stayed stale for minutes after a pause of 10 s](bugs/CRASH-92-stale-after-a-pause.md)
 - [CRASH-93: beside a live stream, a busy source never catches up](bugs/CRASH-93-catch-up-starves.md)
+- [CRASH-94: a crash just after a restart stops writes while a sequencer is down](bugs/CRASH-94-crash-during-a-rejoin.md)
+- [CRASH-95: one request with shared parameters throttles all other queries](bugs/CRASH-95-shared-parameters-throttle-a-gateway.md)
+- [CRASH-96: planning a query exceeds `max_memory_bytes`](bugs/CRASH-96-planning-exceeds-the-memory-limit.md)
+- [CRASH-97: silent DNS stalls ingestion while a zone is down](bugs/CRASH-97-name-resolution-blocks-ingestion.md)
+- [CRASH-98: one unreadable block prevents every start](bugs/CRASH-98-unreadable-block-prevents-a-start.md)
+- [CRASH-99: a follower's slow link limits all ingestion](bugs/CRASH-99-slow-follower-throttles-ingestion.md)
+- [CRASH-100: no election ends while a needed voter's disk is slow](bugs/CRASH-100-slow-voter-prevents-an-election.md)
+- [CRASH-101: a server with over 256 reading threads aborts](bugs/CRASH-101-more-threads-than-reader-slots.md)
 - [CRASH-102: a schema id of 2^31 or more blocked its source](bugs/CRASH-102-schema-id-blocks-skip.md)
+- [CRASH-103: a query runs on after its HTTP client has gone](bugs/CRASH-103-query-outlives-its-http-client.md)
+- [CRASH-104: scans of a hub starve its updates](bugs/CRASH-104-hub-scans-starve-ingestion.md)
+- [CRASH-105: near the memory limit, queries of hubs time out for good](bugs/CRASH-105-aggregates-discarded-before-the-throttle.md)
 - [CRASH-106: a start offset above an open transaction halts the source as truncated](bugs/CRASH-106-start-above-open-transaction.md)
 - [CRASH-107: a node with room for a hub aborted at each restart](bugs/CRASH-107-indexes-of-a-hub-at-a-restart.md)
+- [CRASH-108: waiting queries with `include_positions` ended a gateway](bugs/CRASH-108-positions-of-waiting-queries.md)
 - [CRASH-109: a replay under a small memory limit aborted now and then](bugs/CRASH-109-floor-below-the-allocator-step.md)
 - [CRASH-110: a source never tried the second address of its registry](bugs/CRASH-110-second-registry-address.md)
+- [CRASH-111: waiting requests for a query set ended a gateway](bugs/CRASH-111-grants-of-waiting-queries.md)
 - [CRASH-112: a gateway grows until it aborts while a partition lacks its majority](bugs/CRASH-112-timeline-grows-in-a-stall.md)
 - [CRASH-113: a starved host keeps its clients, and can get the leadership](bugs/CRASH-113-starved-host-keeps-its-work.md)
 - [CRASH-114: long scans of a hub time out beside idle cores](bugs/CRASH-114-long-scans-beside-idle-cores.md)
 - [CRASH-120: one small transaction makes a caught-up source stale](bugs/CRASH-120-transaction-rereads-messages.md)
+- [CRASH-130: a compacted source halted after the upgrade from 0.3.0](bugs/CRASH-130-compacted-source-halts-after-upgrade.md)
 - [SEC-1: input after a TLS `close_notify` was buffered without a limit](bugs/SEC-1-input-after-close-notify.md)
 - [SEC-2: request headers alone made a gateway allocate gigabytes](bugs/SEC-2-declared-body-size.md)
 - [SEC-3: clients without a token blocked other clients](bugs/SEC-3-clients-without-a-token.md)
@@ -525,6 +545,7 @@ One entry for each bug: who found it, its cause, the fix and its test. The READM
 - [SEC-11: a replaced password stayed in the snapshot of a quiet cluster](bugs/SEC-11-replaced-password-on-a-quiet-cluster.md)
 - [SEC-12: deleted data stayed on running storage nodes](bugs/SEC-12-deleted-data-after-a-failed-copy.md)
 - [SEC-13: a deleted hub was split again, so its id stayed in the files](bugs/SEC-13-deleted-hub-is-split-again.md)
+- [SEC-14: a deleted id or an overwritten value stays in checkpoints as a block's base](bugs/SEC-14-deleted-id-as-a-block-base.md)
 - [PROMISE-1: a backup failed although the cluster could serve it](bugs/PROMISE-1-backup-through-faults.md)
 - [PROMISE-2: `AND` in `WHERE` did not guard a constant](bugs/PROMISE-2-guarded-constants-in-where.md)
 - [PROMISE-3: steady readers lost the end of a response](bugs/PROMISE-3-truncated-responses.md)
@@ -658,12 +679,22 @@ One entry for each bug: who found it, its cause, the fix and its test. The READM
 - [PROMISE-135: a backup exported an epoch of a bulk load in progress](bugs/PROMISE-135-backup-during-load.md)
 - [PROMISE-136: requests that wait for an epoch were admitted and refused at the wrong times](bugs/PROMISE-136-overload-of-waiting-requests.md)
 - [PROMISE-137: the end of a wide outage starts needless moves (open)](bugs/PROMISE-137-moves-at-the-end-of-an-outage.md)
+- [PROMISE-138: the retry of a checkout is refused after a property was dropped](bugs/PROMISE-138-retry-after-a-dropped-property.md)
+- [PROMISE-139: the retry of an applied checkout is throttled until it is too old](bugs/PROMISE-139-retry-of-a-checkout-is-throttled.md)
+- [PROMISE-140: `count(DISTINCT ...)` fails where `count` succeeds](bugs/PROMISE-140-distinct-count-fails-legal-queries.md)
+- [PROMISE-141: the route of bulk loads checks neither sizes nor values](bugs/PROMISE-141-load-route-skips-value-checks.md)
 - [PROMISE-142: `backup recover` accepted running nodes of another container](bugs/PROMISE-142-recovery-ignores-a-lock.md)
 - [PROMISE-143: over 2 MiB of schemas were compiled again and again](bugs/PROMISE-143-schema-cache.md)
 - [PROMISE-144: a Protobuf edition was called malformed](bugs/PROMISE-144-protobuf-editions.md)
 - [PROMISE-144: valid Parquet files were refused with a false cause](bugs/PROMISE-144-valid-parquet-files.md)
 - [PROMISE-145: one lost S3 response failed a backup, and a failed export kept its files](bugs/PROMISE-145-lost-s3-responses.md)
+- [PROMISE-146: the Python scorer gives up a payment beside a healthy gateway](bugs/PROMISE-146-example-scorer-gives-up.md)
+- [PROMISE-147: the query statistics mislead after faults](bugs/PROMISE-147-misleading-query-statistics.md)
+- [PROMISE-148: documented procedures omit steps, and an expired certificate is not reported](bugs/PROMISE-148-incomplete-procedures.md)
+- [PROMISE-149: mismatches with Linux, systemd and Kubernetes](bugs/PROMISE-149-mismatches-with-the-platform.md)
+- [PROMISE-150: long paths take superlinear time, and two errors are unclear](bugs/PROMISE-150-long-paths-and-unclear-errors.md)
 - [PROMISE-151: one throttled checkout blocks all others, deletes included](bugs/PROMISE-151-throttled-checkout-blocks-others.md)
+- [PROMISE-152: without a leader, one invalid query failed its whole request](bugs/PROMISE-152-invalid-query-without-a-leader.md)
 - [PROMISE-153: a storage node dropped backup leases beyond 64](bugs/PROMISE-153-dropped-backup-leases.md)
 - [PROMISE-154: the largest accepted schema could not be backed up](bugs/PROMISE-154-largest-schema.md)
 - [R1: `backup recover` accepted a majority of old disks](bugs/R1-recovery-from-old-disks.md)
@@ -677,6 +708,7 @@ One entry for each bug: who found it, its cause, the fix and its test. The READM
 - [R14: only the gateway checked `if_version`](bugs/R14-if-version-at-the-leader.md)
 - [R39: a migrated condition skipped a message that lacks its field](bugs/R39-migrated-condition-skips-message.md)
 - [R40: replicas in one failure domain were neither reported nor moved](bugs/R40-shared-failure-domain.md)
+- [R42: a mistyped member of a large value matched nothing](bugs/R42-mistyped-member-of-a-large-value.md)
 - [R46: a query set and a schema change could pass each other](bugs/R46-concurrent-set-and-schema.md)
 - [TEST-1: `test_unread_responses_are_bounded` failed once in CI](bugs/TEST-1-unread-responses.md)
 - [TEST-2: The comparison with Neo4j accepted wrong results](bugs/TEST-2-neo4j-comparison-accepted-wrong-results.md)
