@@ -9,6 +9,6 @@ A key that is a `timestamp` property still counts to the millisecond, in CSV too
 
 **Options.** The nanoseconds do not count toward a block's size. Otherwise blocks would end at other rows, the fingerprint would change, and a file that 0.3.0 has added to a sum would be added again. [The design entry](../design/import-records.md) says how edges of 0.3.0 keep their ids.
 
-**Cost.** Such keys have other ids than in 0.3.0, so new files need `--legacy-ids` or `--new-rows` in a graph that it has loaded.
+**Cost.** Such keys have other ids than in 0.3.0, so an edge type needs `--legacy-ids` or `--exact-ids` once in a graph that it has loaded.
 
 **Test.** `test_key_is_its_exact_value`, `test_generated_values_equal_those_of_pyarrow` and `test_edges_of_release_030_keep_their_ids` in `tests/peers/warehouse/test_parquet_conventions.py`.

@@ -4,13 +4,14 @@
 
 **Cause.** Each shard compared only its own keys, and the build combines rows of one edge, as it must for files with an `id` column.
 
-**Fix.** A shard's runs name the edge types whose ids it derives. The build fails if an edge of such a type has two rows, and every shard
+**Fix.** A shard's runs name the edge types whose ids it derives. The build fails if an edge of such a type has two rows that differ or add to a `sum`, and every shard
 reports the type and the node. Nothing is committed, and `import --abort` discards the load.
 
 **Options.** The shards could exchange their hashes, 8 bytes a row, but have no channel. A field of the logged load would change the catalog; the runs' headers
 already reach every builder. A type that any run of a bucket loads from an `id` column is not checked there, because its rows may repeat.
 
-**Cost.** One more pass over each outgoing list of such a type, which was not measured. Shards whose files overlap, which 0.3.0 allowed, are refused.
+**Cost.** One more pass over each outgoing list of such a type, which was not measured. A later shard can no longer correct a row of an earlier one.
+The first fix also refused equal rows, and so the overlapping files that the manual of 0.3.0 allowed. Their upsert loses no value, so they load again; two equal transfers with one key are one edge, as across commands.
 The field is sent to storage nodes from cluster version 5 on, so nothing is checked before. A gateway of 0.3.0 refuses such a run.
 
 **Open.** A changed file that overlaps an earlier one still adds to a `sum` again: a row has no identity that would tell it from a new, equal one.

@@ -23,16 +23,17 @@ A file is its stored bytes, not its ids and amounts, since two days may have the
 ## Where the records are
 
 They are names of streams, as the runs are: the role `ingest` can read and write them, a backup keeps them, and no server changed. Streams never expire, so a name holds up to 24 hashes.
-Through the log they precede the rows, and a sum's record counts once its run has an event. After a bulk load they follow the commit; repeating the command writes them.
-`import --from` copies those of keys and ids from the manifest.
+Through the log they precede the rows, and a sum's record counts once its run has an event. After a bulk load they follow the commit, and the last one says that they are complete.
+`import --from` copies them from the manifest.
 
 ## Graphs of 0.3.0
 
-New runs end in `-v3`, so a stream that ends in `-v2` shows an import without records. It also makes 0.3.0 ask for `--run` or `--new-rows` after a rollback.
+New runs through the log end in `-v3`. A bulk load keeps `-v2`, so that suffix without a completion record shows an import without records, by 0.3.0 or by a killed command.
+While one exists, a summed file without a record needs `--run` ([WRONG-115](../bugs/WRONG-115-sum-without-a-record.md)). The records also make 0.3.0 ask for `--run` or `--new-rows` after a rollback.
 The fingerprints of 0.3.0 are the only evidence, so the import computes those that it could have made:
 
 - of each summed file alone, and of each prefix of the files;
-- with its text for Parquet decimals and timestamps. If that matches no run, the user must choose between `--legacy-ids` and `--new-rows`;
+- with its text for Parquet decimals and timestamps. If that matches no run, the user must choose between `--legacy-ids` and `--exact-ids`, once for each label or edge type;
 - under the schemas before a key column was added or dropped, while that column has no record.
 
 With the release binary, a cluster was loaded, a key column was added to one type and dropped from another, and the new build repeated each command twice: no count or sum changed.
@@ -40,7 +41,7 @@ With the release binary, a cluster was loaded, a key column was added to one typ
 ## Not detected
 
 - A changed file that overlaps an earlier one, under a corrected `--timezone`. Files from different zones are valid input.
-- Another option for a file that only 0.3.0 has imported, and its other files after a schema change, if none of its commands is repeated first.
+- Other ids from another option for a file that only 0.3.0 has imported, and its other files after a schema change, if none of its commands is repeated first.
 - Two different commands that start at the same time with one file.
 
 ## Cost

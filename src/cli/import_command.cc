@@ -116,18 +116,21 @@ struct ImportResult {
 };
 
 ImportResult import_in_bulk(const ImportOptions& options, const ImportInput& input,
-                            const ValidatedImport& import, BulkImport& bulk_import) {
+                            ValidatedImport& import, BulkImport& bulk_import) {
+  import.keep_stored_ttl();
   const Result<Epoch> epoch = catch_error([&] {
     const ImportStreams no_streams({});
     const std::vector<RecordedFile> files = identify_files(import.get_files());
     const std::set<std::string> id_records =
-        ImportRecords(no_streams, options.has_new_ids).check_ids(files);
+        ImportRecords(no_streams, options.has_new_ids).check_ids(files, bulk_import.is_resumed());
     const Epoch commit_epoch = bulk_import.load_rows();
     // The cluster takes no event before the commit.
     write_records(options, no_streams,
                   {input.exported_records, id_records,
                    ImportRecords::format_sum_records(import.get_identity(), files,
                                                      {bulk_import.get_run_stream(), 1})});
+    write_records(options, no_streams,
+                  {{ImportRecords::format_completion_record(import.get_identity())}});
     return commit_epoch;
   });
   if (epoch) return {*epoch};
@@ -147,23 +150,25 @@ ImportResult import_in_bulk(const ImportOptions& options, const ImportInput& inp
 // Returns nullopt if a shard has loaded the files.
 std::optional<ImportResult> import_through_log(const ImportOptions& options,
                                                const ImportInput& input, ValidatedImport& import,
-                                               ApiClient& client) {
-  const ImportStreams streams = fetch_import_streams(client, options.retry_seconds * 1s);
+                                               const ImportStreams& streams) {
   if (!options.is_forced) streams.refuse_live_streams();
   if (import.get_files().has_derived_ids() && !options.has_new_rows)
     streams.refuse_earlier_releases();
   const ImportRecords records(streams, options.has_new_ids);
-  import.match_earlier_ids(streams, records, options.has_new_rows);
+  import.match_earlier_ids(streams, records, options.has_new_ids);
   const ImportFiles& files = import.get_files();
   const ImportIdentity identity = import.get_identity();
   const std::vector<RecordedFile> recorded_files = identify_files(files);
-  const std::set<std::string> id_records = records.check_ids(recorded_files);
+  const std::vector<std::string> runs = streams.list_run_streams(identity.fingerprint);
+  const std::set<std::string> id_records = records.check_ids(recorded_files, !runs.empty());
   const ImportRecords::Load choice = records.choose_load(identity, recorded_files, options.run);
   // A run of 0.3.0 must be replayed with its own events.
   if (!may_be_legacy_import(choice.stream)) import.keep_stored_ttl();
   write_records(options, streams,
                 {input.exported_records, id_records,
                  ImportRecords::format_sum_records(identity, recorded_files, choice)});
+  if (std::ranges::any_of(runs, may_be_legacy_import))
+    write_records(options, streams, {{ImportRecords::format_completion_record(identity)}});
   const bool is_loaded_by_shard = is_shard_record(choice.stream);
   const std::uint64_t accepted_seq =
       is_loaded_by_shard ? identity.row_count : streams.get_accepted_seq(choice.stream);
@@ -221,12 +226,14 @@ void import_files(const ImportOptions& options) {
     return;
   }
 
+  if (import.has_changed_value())
+    import.match_legacy_run(fetch_loaded_streams(load_options, options.is_sharded(), client));
   BulkImport bulk_import(load_options, options.is_sharded(), import.get_files(),
                          import.get_identity(), client);
   const std::optional<ImportResult> result =
       bulk_import.begin_import(options.is_online || options.run > 1)
           ? import_in_bulk(options, input, import, bulk_import)
-          : import_through_log(options, input, import, client);
+          : import_through_log(options, input, import, bulk_import.fetch_streams());
   if (!result) return fmt::print("A sharded import has loaded these {} rows.\n", row_count);
   const double seconds =
       std::chrono::duration<double>(std::chrono::steady_clock::now() - start_time).count();
@@ -254,9 +261,9 @@ void add_import_command(CLI::App& app) {
   command.add_flag("--force", options.is_forced,
                    "Import although rows may overwrite live streams' values");
   command.add_flag("--new-rows", options.has_new_rows,
-                   "The graph has none of these rows under the ids of an earlier release");
+                   "With --id-from: the graph has none of these rows under row numbers");
   command.add_flag("--new-ids", options.has_new_ids,
-                   "With --id-from: the graph has none of these rows under other ids");
+                   "The graph has none of these rows under other ids");
   add_thread_option(command, options.thread_count, "Blocks in flight");
   add_priority_option(command, options.priority);
   add_retry_option(command, options.retry_seconds);

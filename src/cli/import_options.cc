@@ -53,10 +53,16 @@ void add_format_options(CLI::App& command, ImportFileOptions& options) {
              "Rename a column or #N, in a label, type or file; an empty NAME skips it");
   add_option("--id-from", options.id_arguments, "[SCOPE:]COLUMN,...",
              "Columns that, with from and to, identify an edge in files without the column id");
-  command
-      .add_flag("--legacy-ids", options.csv.has_legacy_ids,
-                "Make ids of Parquet decimals and timestamps as version 0.3.0 did")
-      ->group("File format");
+  const auto add_id_flag = [&](const char* name, bool is_legacy, const char* help) {
+    return command
+        .add_flag_callback(
+            name, [&options, is_legacy] { options.csv.has_legacy_ids = is_legacy; }, help)
+        ->group("File format");
+  };
+  add_id_flag("--legacy-ids", true,
+              "Make ids of Parquet decimals and timestamps as version 0.3.0 did");
+  add_id_flag("--exact-ids", false, "Make them exact, although 0.3.0 has imported into the graph")
+      ->excludes("--legacy-ids");
   // Without a value, these get the empty scope.
   add_option("--no-header", options.no_header_scopes, "[SCOPE]",
              "The first row is data; name the columns with --column '#1=id'")

@@ -102,6 +102,24 @@ void check_required_properties(const Record& record, const Schema& schema, bool 
   }
 }
 
+void add_missing_ttl_property(const Schema& schema, Record& record) {
+  if (!record.is_edge_operation() || record.edge_type.value >= schema.edge_types.size()) return;
+  const EdgeTypeDefinition& type = schema.get_edge_type(record.edge_type);
+  const auto add_null_if_absent = [&](PropertyId property) {
+    const auto position =
+        std::ranges::lower_bound(record.properties, property, {}, &PropertyUpdate::property);
+    if (position != record.properties.end() && position->property == property) return false;
+    record.properties.insert(position, {property, Scalar()});
+    return true;
+  };
+  if (!type.ttl || !add_null_if_absent(type.ttl->property)) return;
+  // A null that was never written must not take the order property as its version. With a null
+  // version, it loses to every later upsert, as an unset property does.
+  const PropertyDefinition& definition = type.properties[type.ttl->property.value];
+  if (definition.merge_rule == MergeRule::kLatestBy)
+    add_null_if_absent(definition.version_property);
+}
+
 bool is_record_still_valid(const Record& record, const Schema& schema) {
   if (record.is_edge_operation() && schema.get_edge_type(record.edge_type).is_dropped) return false;
   if (!is_upsert(record.operation)) return true;

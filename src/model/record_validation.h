@@ -15,6 +15,9 @@ bool is_valid_upsert(const Record& record, const Schema& schema);
 // version of a latest_by property. With `keeps_ttl`, the event has stated that it omits the first.
 void check_required_properties(const Record& record, const Schema& schema, bool keeps_ttl = false);
 
+// A backup or an export omits nulls, but the upsert of an edge that never expires must carry one.
+void add_missing_ttl_property(const Schema& schema, Record& record);
+
 // `records` were valid events under a predecessor of `schema`. False if one names a dropped
 // definition or lacks a required property.
 bool are_records_still_valid(std::string_view records, const Schema& schema);

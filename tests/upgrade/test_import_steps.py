@@ -10,6 +10,7 @@ from typing import Callable, Iterator
 from harness.client import wait_until
 from harness.cluster import BINARY, REPOSITORY, Cluster
 from harness.events import upsert_edge
+from harness.holding_proxy import HoldingProxy
 from upgrade.steps import SMALL_LAYOUT, Upgrade, list_steps, run_upgrade
 from upgrade.test_upgrade import RELEASE_BINARY, restart_node, select_binary  # noqa: F401
 
@@ -43,13 +44,37 @@ def step_parquet_decimal_ids(upgrade: Upgrade) -> Iterator[None]:
     upgrade.extend_schema(Priced={"id": "string"})
     upgrade.run_command(*write_ids("first.parquet", "1.50"))
     yield
-    upgrade.run_command(*write_ids("first.parquet", "1.50"))
     arguments = write_ids("overlapping.parquet", "1.50", "2.50")
-    upgrade.assert_command_fails("--legacy-ids", *arguments)
+    upgrade.assert_command_fails("--legacy-ids", *arguments, "--new-rows")
     upgrade.run_command(*arguments, "--legacy-ids")
+    upgrade.run_command(*write_ids("first.parquet", "1.50"))
     upgrade.run_command(*write_ids("new.parquet", "3.50"), "--new-rows")
     rows = upgrade.client.fetch_rows("MATCH (p:Priced) RETURN p.id ORDER BY p.id")
-    assert rows == [["1.50"], ["2.50"], ["3.5"]]
+    assert rows == [["1.50"], ["2.50"], ["3.50"]]
+
+    upgrade.extend_schema(Exact={"id": "string"})
+    for text, options in [("1.50", ["--exact-ids"]), ("2.50", [])]:
+        *command, nodes = write_ids("exact.parquet", text)
+        upgrade.run_command(*command, nodes.replace("Priced=", "Exact="), *options)
+    rows = upgrade.client.fetch_rows("MATCH (e:Exact) RETURN e.id ORDER BY e.id")
+    assert rows == [["1.5"], ["2.5"]]
+
+
+def step_identical_command_keeps_its_ids(upgrade: Upgrade) -> Iterator[None]:
+    add_edge_type(upgrade, "REPEATED", memo="string")
+    columns = "'from': [1], 'to': [2], 'key': pa.array([Decimal('1.50')], pa.decimal128(9, 2)), "
+    columns += "'memo': pa.array([1_799_227_800_123_456], pa.timestamp('us', 'UTC'))"
+    paths = [
+        write_parquet(upgrade, "repeated.parquet", f"pa.table({{{columns}}})"),
+        upgrade.write_file("repeated.csv", "from,to,key\n1,2,7.50\n"),
+    ]
+    arguments = ["import", "--force", "--id-from", "key", "--literal-text", "--edges"]
+    arguments += [f"REPEATED:Payer:Payer={path}" for path in paths]
+    upgrade.run_command(*arguments)
+    yield
+    for _ in range(2):
+        upgrade.run_command(*arguments)
+        assert count_edges(upgrade, "REPEATED") == 2
 
 
 def step_property_of_a_key_column(upgrade: Upgrade) -> Iterator[None]:
@@ -93,12 +118,14 @@ def step_summed_file(upgrade: Upgrade) -> Iterator[None]:
 
     upgrade.extend_schema(Summed=SUMMED_LABEL)
     upgrade.run_command("import", "--force", *write_day(1))
+    upgrade.run_command("import", "--force", *write_day(8), *write_day(16), *write_day(32))
     yield
     upgrade.run_command("import", "--force", *write_day(1))
-    upgrade.run_command("import", "--force", *write_day(2))
+    upgrade.assert_command_fails("--run 1", "import", "--force", *write_day(16), *write_day(32))
+    upgrade.run_command("import", "--force", *write_day(2), "--run", 1)
     upgrade.assert_command_fails("--run", "import", "--force", *write_day(2), *write_day(4))
-    upgrade.run_command("import", "--force", *write_day(4))
-    assert upgrade.client.fetch_rows("MATCH (s:Summed) RETURN s.total") == [[7]]
+    upgrade.run_command("import", "--force", *write_day(4), "--run", 1)
+    assert upgrade.client.fetch_rows("MATCH (s:Summed) RETURN s.total") == [[63]]
 
 
 def step_entry_with_an_underscore(upgrade: Upgrade) -> Iterator[None]:
@@ -157,6 +184,34 @@ def test_unfinished_bulk_load_is_aborted_first(start_cluster: Callable[..., Clus
         assert upgrade.client.fetch_rows("MATCH (a:A) RETURN count(a)") == [[2]]
 
     run_upgrade(start_cluster, [step_bulk_load], **SMALL_LAYOUT)
+
+
+def test_bulk_load_of_the_last_release_continues(
+    select_binary: Callable[[Path], None], start_cluster: Callable[..., Cluster]  # noqa: F811
+) -> None:
+    select_binary(BINARY)
+    for row_count, options in [(1_000_000, []), (10, ["--shard-count", "1", "--shard-index", "0"])]:
+        upgrade = Upgrade(start_cluster(**SMALL_LAYOUT))
+        upgrade.extend_schema(A=SUMMED_LABEL | {"id": "string"})
+        ids = f"pa.array([Decimal('1.50')] * {row_count}, pa.decimal128(9, 2))"
+        table = f"pa.table({{'id': {ids}, 'total': [1] * {row_count}}})"
+        path = write_parquet(upgrade, "a.parquet", table)
+        arguments = ["import", "--nodes", f"A={path}", *options]
+        select_binary(RELEASE_BINARY)
+        if options:
+            upgrade.run_command(*arguments)
+        else:
+            with HoldingProxy(upgrade.client.address, "/v1/load/run") as proxy:
+                with subprocess.Popen([RELEASE_BINARY, *arguments, "--url", proxy.url]) as process:
+                    try:
+                        proxy.wait_for_held_reply()
+                    finally:
+                        process.kill()
+        select_binary(BINARY)
+        for _ in range(2):
+            upgrade.run_command(*arguments)
+            rows = upgrade.client.fetch_rows("MATCH (a:A) RETURN a.id, a.total")
+            assert rows == [["1.50", row_count]]
 
 
 def test_exports_between_releases(

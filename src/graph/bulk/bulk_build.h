@@ -38,7 +38,8 @@ struct SplitRun {
 enum class RunOrigin : std::uint8_t { kBackup, kNewEvents };
 
 // Fails with kInvalidRequest unless the record sequence `records` has only valid upserts.
-// So does the build, if runs that declare `unique_edge_types` have two upserts of such an edge.
+// So does the build, if runs that declare `unique_edge_types` have two different upserts of such an
+// edge.
 Result<SplitRun> split_run(std::string_view records, const Catalog& catalog,
                            RunOrigin origin = RunOrigin::kNewEvents,
                            std::span<const EdgeTypeId> unique_edge_types = {});

@@ -1,4 +1,4 @@
-// Refuses two upserts of one edge where the loaders have declared that each has one.
+// Refuses two different upserts of one edge where the loaders have declared that each has one.
 #pragma once
 
 #include <absl/container/flat_hash_set.h>
@@ -12,7 +12,8 @@ class UniqueEdgeChecker {
   // An edge type is checked if each run of `segments` that has its edges declares it.
   UniqueEdgeChecker(const Schema& schema, std::span<const BucketSegment> segments);
 
-  // Throws kInvalidRequest for a repeated edge. May sort the rows as RowCombiner does.
+  // Throws kInvalidRequest for an edge whose rows differ or add to a sum.
+  // May sort the rows as RowCombiner does.
   void check_group(const RowGroup& group) const;
 
  private:

@@ -42,25 +42,6 @@ std::size_t estimate_record_bytes(const Record& record) {
   return size;
 }
 
-// A backup omits nulls, but the upsert of an edge that never expires must carry one.
-void add_missing_ttl_property(const Schema& schema, Record& record) {
-  if (!record.is_edge_operation() || record.edge_type.value >= schema.edge_types.size()) return;
-  const EdgeTypeDefinition& type = schema.get_edge_type(record.edge_type);
-  const auto add_null_if_absent = [&](PropertyId property) {
-    const auto position =
-        std::ranges::lower_bound(record.properties, property, {}, &PropertyUpdate::property);
-    if (position != record.properties.end() && position->property == property) return false;
-    record.properties.insert(position, {property, Scalar()});
-    return true;
-  };
-  if (!type.ttl || !add_null_if_absent(type.ttl->property)) return;
-  // A null that was never written must not take the order property as its version. With a null
-  // version, it loses to every later upsert, as an unset property does.
-  const PropertyDefinition& definition = type.properties[type.ttl->property.value];
-  if (definition.merge_rule == MergeRule::kLatestBy)
-    add_null_if_absent(definition.version_property);
-}
-
 }  // namespace
 
 BackupContents::BackupContents(std::string directory, const BackupManifest& manifest,

@@ -146,7 +146,8 @@ std::uint64_t CsvEventMapping::convert_block(const RowBlock& block, std::uint64_
               header_.get_source().path));
     }
     Status status = check_cells(cells, column_index);
-    if (status) status = append_event(first_seq + row_count, read_value, key, events, column_index);
+    if (status)
+      status = append_event(first_seq + row_count, read_value, key, observed, events, column_index);
     if (!status) fail_record(column_index, status.get_error().message);
     if (visitor && header_.has_derived_ids()) visitor(key.compute_digest(), record_offset);
     ++row_count;

@@ -5,6 +5,7 @@
 #include <cstdint>
 #include <map>
 #include <optional>
+#include <set>
 #include <string>
 #include <vector>
 
@@ -64,7 +65,11 @@ struct CsvOptions {
   SummaryRowPolicy summary_rows = SummaryRowPolicy::kRefuse;
   bool omits_null_properties = false;  // Otherwise a null clears the stored value.
   bool keeps_stored_ttl = false;       // That includes a null in the property of a ttl.
-  bool has_legacy_ids = false;         // Parquet values become ids as in release 0.3.0.
+  // Whether Parquet values become ids as in release 0.3.0: for all ids, or if that is absent, for
+  // those whose IdColumn::owner_hash is listed.
+  std::optional<bool> has_legacy_ids;
+  std::set<std::uint64_t> legacy_id_owners;
+  bool has_legacy_values = false;  // Properties are read as in that release too.
   // By KeyColumn::name_hash: the type as which a column of --id-from is hashed, if not its own.
   std::map<std::uint64_t, ScalarType> key_types;
   CsvValueFormat value_format;

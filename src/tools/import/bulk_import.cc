@@ -1,6 +1,10 @@
 #include "tools/import/bulk_import.h"
 
+#include <thread>
+
 #include "model/event_parser.h"
+#include "model/record_validation.h"
+#include "tools/import/import_records.h"
 #include "tools/progress_bar.h"
 
 namespace epochgraph {
@@ -11,6 +15,22 @@ constexpr std::uint64_t kMinBulkRowCount = 1'000'000;
 // Both are part of the runs' identity: an import cannot resume under other values.
 constexpr std::size_t kBlocksPerRun = 16;
 constexpr int kShardPositionShift = 48;
+
+bool is_in_progress(const LoadStatus& status) {
+  return status.phase != LoadPhase::kNone && status.phase != LoadPhase::kCommitted;
+}
+
+// A gateway takes a run's upsert only with its ttl property, which `keep_ttl` omits.
+std::string add_missing_ttl_properties(const Schema& schema, std::string_view records) {
+  std::string result;
+  Record record;
+  for (ByteReader reader(records); !reader.is_at_end();) {
+    GRAPH_CHECK(decode_record(reader.read_string(), record), "a parsed record is malformed");
+    add_missing_ttl_property(schema, record);
+    append_record(record, result);
+  }
+  return result;
+}
 
 // Those of which no file has an id column, whose rows may repeat an edge.
 std::vector<EdgeTypeId> list_derived_edge_types(const ImportFiles& files, const Schema& schema) {
@@ -29,6 +49,17 @@ std::vector<EdgeTypeId> list_derived_edge_types(const ImportFiles& files, const 
 }
 
 }  // namespace
+
+ImportStreams fetch_loaded_streams(const BulkLoadOptions& options, bool is_sharded,
+                                   ApiClient& client) {
+  BulkLoad load(options);
+  load.mark_urls_as_verified();
+  const LoadStatus status = load.fetch_status();
+  if (is_in_progress(status)) return ImportStreams({{status.stream, 1}});
+  const bool is_repeated_shard = is_sharded && status.phase == LoadPhase::kCommitted;
+  return is_repeated_shard ? fetch_import_streams(client, options.retry_duration)
+                           : ImportStreams({});
+}
 
 BulkImport::BulkImport(const BulkLoadOptions& options, bool is_sharded, const ImportFiles& files,
                        ImportIdentity identity, ApiClient& client)
@@ -56,6 +87,7 @@ bool BulkImport::begin_import(bool is_online) {
     load_.set_record_stream(get_run_stream());
     return true;
   }
+  has_found_load_ = is_in_progress(load_.fetch_status());
   if (is_online || files_.get_row_count() < kMinBulkRowCount) {
     load_.wait_for_other_load({});
     return false;
@@ -72,6 +104,19 @@ bool BulkImport::begin_import(bool is_online) {
   return true;
 }
 
+ImportStreams BulkImport::fetch_streams() const {
+  constexpr Duration kPollInterval = 100ms;
+  const auto deadline = std::chrono::steady_clock::now() + retry_duration_;
+  while (true) {
+    ImportStreams streams = fetch_import_streams(client_, retry_duration_);
+    if (!has_found_load_ || !ImportRecords(streams, false).get_unrecorded_run() ||
+        std::chrono::steady_clock::now() >= deadline) {
+      return streams;
+    }
+    std::this_thread::sleep_for(kPollInterval);
+  }
+}
+
 void BulkImport::send_runs() {
   const Schema schema = load_.fetch_schema();
   // Validation has compared the keys within the shard.
@@ -85,7 +130,8 @@ void BulkImport::send_runs() {
     EventBatch& run = runs[events.thread_index];
     if (run.event_count == 0) run.first_seq = block.first_seq;
     run.event_count += block.event_count;
-    run.records += block.records;
+    run.records += files_.keeps_stored_ttl() ? add_missing_ttl_properties(schema, block.records)
+                                             : block.records;
     if (!events.is_last_of_group) return;
     load_.send_run(events.thread_index,
                    (std::uint64_t{shard_.index} << kShardPositionShift) + run.first_seq,

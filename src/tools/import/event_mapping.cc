@@ -45,8 +45,11 @@ void EventMapping::plan_event_fields() {
     if (!column_index && !is_key) continue;
     EventField& field = fields_.emplace_back(EventField{
         format_json_string(target.name) + ":", column_index, target.type, is_key, max_text_bytes});
-    field.is_id_part = is_key;
+    field.is_legacy = options_.has_legacy_values;
     if (is_key) {
+      field.id_index = index;
+      field.is_legacy |= options_.has_legacy_ids.value_or(
+          options_.legacy_id_owners.contains(hash_id_owner(index)));
       const bool is_endpoint = target.name != "id";
       field.prefix = std::exchange(prefix, is_endpoint ? "}" : "") + "," + field.prefix;
       if (is_endpoint) {
@@ -94,32 +97,56 @@ void EventMapping::plan_id_fields() {
                            : EventField{.column_index = column_index,
                                         .type = ScalarType::kString,
                                         .format = select_value_format(column_index)};
-    if (const auto entry = options_.key_types.find(hash_column_name(column_index));
+    if (const auto entry = options_.key_types.find(
+            hash_column_name(column_index, header_.get_columns()[column_index].header));
         entry != options_.key_types.end()) {
       field.type = entry->second;
     }
     field.max_text_bytes = SIZE_MAX;
     // A key of one column is an id under another name.
     field.is_id_text = header_.get_id_columns().size() == 1;
-    field.is_id_part = true;
+    field.id_index = header_.get_key_count() - 1;
+    field.is_legacy = fields_[*field.id_index].is_legacy;
     field.key_index = id_fields_.size();
     id_fields_.push_back(std::move(field));
   }
 }
 
-std::uint64_t EventMapping::hash_column_name(std::size_t column_index) const {
-  const CsvColumn& column = header_.get_columns()[column_index];
-  const std::string name = normalize_name(column.header.empty() ? column.name : column.header);
+std::uint64_t EventMapping::hash_column_name(std::size_t column_index,
+                                             const std::string& name) const {
+  const std::string key =
+      normalize_name(name.empty() ? header_.get_columns()[column_index].name : name);
   const std::string text = fmt::format("{}:{}", header_.get_source().name,
-                                       name.empty() ? fmt::format("#{}", column_index + 1) : name);
+                                       key.empty() ? fmt::format("#{}", column_index + 1) : key);
   return XXH3_64bits(text.data(), text.size());
+}
+
+std::uint64_t EventMapping::hash_id_owner(std::size_t id_index) const {
+  const ImportSource& source = header_.get_source();
+  const std::array names{source.from_label, source.to_label, ':' + source.name};
+  const std::string& name = source.is_edge_file() ? names.at(id_index) : source.name;
+  return XXH3_64bits(name.data(), name.size());
 }
 
 std::vector<KeyColumn> EventMapping::list_key_columns() const {
   std::vector<KeyColumn> columns;
   columns.reserve(id_fields_.size());
-  for (const EventField& field : id_fields_)
-    columns.push_back({hash_column_name(*field.column_index), *field.column_index, field.type});
+  for (const EventField& field : id_fields_) {
+    const std::size_t index = *field.column_index;
+    const CsvColumn& column = header_.get_columns()[index];
+    columns.push_back({.name_hash = hash_column_name(index, column.header),
+                       .column_index = index,
+                       .type = field.type,
+                       .property_hash = hash_column_name(
+                           index, column.name.empty() ? column.header : column.name)});
+  }
+  return columns;
+}
+
+std::vector<IdColumn> EventMapping::list_id_columns() const {
+  std::vector<IdColumn> columns(header_.get_key_count());
+  for (std::size_t index = 0; index < columns.size(); ++index)
+    columns[index] = {hash_id_owner(index), fields_[index].column_index};
   return columns;
 }
 
@@ -170,7 +197,8 @@ Status EventMapping::read_edge_key(ValueReader read_value, DerivedEdgeKey& key,
 }
 
 Status EventMapping::append_event(std::uint64_t seq, ValueReader read_value, DerivedEdgeKey& key,
-                                  std::string& events, std::size_t& column_index) const {
+                                  CsvBlockObservations& observed, std::string& events,
+                                  std::size_t& column_index) const {
   events += R"({"seq":)";
   JsonWriter(events).write_unsigned(seq);
   for (const EventField& field : std::span(fields_).first(header_.get_key_count())) {
@@ -186,6 +214,7 @@ Status EventMapping::append_event(std::uint64_t seq, ValueReader read_value, Der
     column_index = *field.column_index;
     const Result<Scalar> value = read_value(field);
     RETURN_IF_ERROR(value);
+    if (is_padded_decimal(value->text)) observed.id_formats[*field.id_index] |= kPaddedDecimalIds;
     append_json_value(*value, events);
   }
   events += key_suffix_;

@@ -5,6 +5,7 @@
 
 #include <absl/functional/function_ref.h>
 
+#include <array>
 #include <cstdint>
 #include <functional>
 #include <optional>
@@ -40,9 +41,9 @@ struct CsvBlockObservations {
   bool starts_with_header = false;
   std::uint64_t skipped_title_line = 0;  // A repeated title that no header follows in the block.
   std::uint64_t final_title_line = 0;    // The last row, if CsvHeader::may_be_title.
-  bool has_changed_value = false;        // Release 0.3.0 read a value differently.
-  std::optional<std::size_t> changed_id_column;  // Has such a value that is part of an id.
-  std::vector<KeySpellings> key_spellings;       // Of each column of --id-from.
+  bool has_changed_value = false;        // CsvOptions::has_legacy_values would change a value.
+  std::array<std::uint8_t, 3> id_formats{};  // Sets of IdFormat, as list_id_columns orders them.
+  std::vector<KeySpellings> key_spellings;   // Of each column of --id-from.
 };
 
 // A column of --id-from.
@@ -51,6 +52,14 @@ struct KeyColumn {
   std::size_t column_index = 0;
   ScalarType type = ScalarType::kString;
   KeySpellings spellings;
+  std::uint64_t property_hash = 0;  // Of its property's name instead, if it has a property.
+};
+
+// The id of a file's node or edge, or an endpoint.
+struct IdColumn {
+  std::uint64_t owner_hash = 0;             // Of the label or edge type that has these ids.
+  std::optional<std::size_t> column_index;  // Absent for a derived id.
+  std::uint8_t formats = 0;                 // A set of IdFormat.
 };
 
 // Receives each row with a derived id. `offset` identifies the row for count_lines.
@@ -73,6 +82,8 @@ class EventMapping {
   [[noreturn]] void refuse_title(std::uint64_t line) const;
   // Without their spellings.
   std::vector<KeyColumn> list_key_columns() const;
+  // Without their formats.
+  std::vector<IdColumn> list_id_columns() const;
 
  protected:
   // One value of an event, and the JSON text before it.
@@ -85,7 +96,9 @@ class EventMapping {
     CsvValueFormat format;
     bool is_order_property = false;
     bool is_id_text = false;
-    bool is_id_part = false;               // A key, or one of `id_fields_`.
+    // In list_id_columns. Set for a key, and for one of `id_fields_`.
+    std::optional<std::size_t> id_index;
+    bool is_legacy = false;                // A Parquet value is read as in release 0.3.0.
     std::optional<std::size_t> key_index;  // In `id_fields_`.
     bool is_ttl = false;
     // Both are set only with CsvOptions::omits_null_properties. The second is that of latest_by.
@@ -110,7 +123,8 @@ class EventMapping {
   DerivedEdgeKey create_edge_key(CsvBlockObservations* observed) const;
   // On failure, sets `column_index`.
   Status append_event(std::uint64_t seq, ValueReader read_value, DerivedEdgeKey& key,
-                      std::string& events, std::size_t& column_index) const;
+                      CsvBlockObservations& observed, std::string& events,
+                      std::size_t& column_index) const;
   Result<Scalar> parse_field(const EventField& field, CsvCell cell) const;
 
   const CsvOptions& options_;
@@ -121,7 +135,8 @@ class EventMapping {
  private:
   void plan_event_fields();
   void plan_id_fields();
-  std::uint64_t hash_column_name(std::size_t column_index) const;
+  std::uint64_t hash_column_name(std::size_t column_index, const std::string& name) const;
+  std::uint64_t hash_id_owner(std::size_t id_index) const;
   void check_partition_cells() const;
   CsvValueFormat select_value_format(std::size_t column_index) const;
   Status check_suspect_text(const CsvCell& cell, bool is_id) const;

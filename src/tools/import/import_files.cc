@@ -43,12 +43,6 @@ std::vector<std::string> list_summed_properties(const CsvHeader& header) {
   return names;
 }
 
-// Release 0.3.0 skipped the first kind of directory, and read a null for the second.
-bool has_changed_directory(const ImportSource& source) {
-  return (!source.directory.empty() && source.path.find("/__NULL__/") != std::string::npos) ||
-         std::ranges::count(source.partition_values, "", &PartitionValue::text) > 0;
-}
-
 }  // namespace
 
 ImportFiles::ImportFiles(const std::vector<ImportSource>& sources, const Schema& schema,
@@ -287,14 +281,15 @@ std::vector<FileSummary> ImportFiles::summarize_files() const {
     FileSummary file{.header = &header,
                      .summed_properties = list_summed_properties(header),
                      .key_columns = mappings_[file_index]->list_key_columns(),
-                     .has_changed_value = has_changed_directory(header.get_source())};
+                     .id_columns = mappings_[file_index]->list_id_columns()};
     FileChecksum checksum;
     for (; block != blocks_.end() && block->file_index == file_index; ++block) {
       const CsvBlockObservations& observed = block->observations;
       file.row_count += block->row_count;
       file.id_checksum += block->id_checksum;
       file.has_changed_value |= observed.has_changed_value;
-      if (!file.changed_id_column) file.changed_id_column = observed.changed_id_column;
+      for (std::size_t index = 0; index < file.id_columns.size(); ++index)
+        file.id_columns[index].formats |= observed.id_formats[index];
       for (std::size_t index = 0; index < file.key_columns.size(); ++index)
         file.key_columns[index].spellings.add_spellings(observed.key_spellings[index]);
       checksum.add_word(block->event_hash);

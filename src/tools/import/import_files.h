@@ -32,9 +32,9 @@ struct FileSummary {
   std::uint64_t row_count = 0;
   std::vector<std::string> summed_properties;
   std::vector<KeyColumn> key_columns;
-  std::uint64_t id_checksum = 0;   // Of the ids from --id-from, with their endpoints.
-  bool has_changed_value = false;  // These two are as in CsvBlockObservations.
-  std::optional<std::size_t> changed_id_column;
+  std::uint64_t id_checksum = 0;  // Of the ids from --id-from, with their endpoints.
+  std::vector<IdColumn> id_columns;
+  bool has_changed_value = false;  // As in CsvBlockObservations.
   // Those of an import of only this file, and of one that ends with it.
   std::string fingerprint;
   std::string prefix_fingerprint;
@@ -48,6 +48,7 @@ class ImportFiles {
               const CsvOptions& options, std::size_t thread_count);
 
   std::size_t get_thread_count() const { return thread_count_; }
+  bool keeps_stored_ttl() const { return options_.keeps_stored_ttl; }
   // Whether the ids of any file's edges come from --id-from.
   bool has_derived_ids() const;
   // The name of a property with the rule `sum` that a column adds to, if there is one.

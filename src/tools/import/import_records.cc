@@ -34,6 +34,11 @@ std::uint64_t parse_hexadecimal(std::string_view text) {
   return number;
 }
 
+// The first field of the name of a record or a run.
+std::uint64_t parse_subject(std::string_view name) {
+  return parse_hexadecimal(name.substr(name.find('-') + 1));
+}
+
 std::string format_record(const Record& record) {
   std::string name = fmt::format("import-{:016x}{}{}", record.subject, kRecordInfix, record.kind);
   for (const std::uint64_t field : record.fields) name += fmt::format("-{:x}", field);
@@ -46,7 +51,7 @@ Record parse_record(const std::string& name) {
   if (infix_offset == std::string::npos || !is_import_stream(name)) return {};
   const std::vector<std::string> parts =
       absl::StrSplit(name.substr(infix_offset + kRecordInfix.size()), '-');
-  Record record{parse_hexadecimal(std::string_view(name).substr(name.find('-') + 1)), parts[0]};
+  Record record{parse_subject(name), parts[0]};
   for (const std::string& part : std::span(parts).subspan(1))
     record.fields.push_back(parse_hexadecimal(part));
   return record;
@@ -64,9 +69,34 @@ void add_hash_records(const Record& common, std::span<const std::uint64_t> hashe
   }
 }
 
+std::map<std::uint64_t, std::string> index_by_hash(const AcceptedSeqs& streams) {
+  std::map<std::uint64_t, std::string> names;
+  for (const auto& [name, seq] : streams) names.emplace(hash_text(name), name);
+  return names;
+}
+
+bool is_sum_of_a_run(const Record& record, const std::map<std::uint64_t, std::string>& streams) {
+  return record.kind == "sum" && record.fields.size() > 2 &&
+         (record.fields[1] == 0 || streams.contains(record.fields[1]));
+}
+
+bool lacks_records(const std::string& name, const ImportStreams& streams) {
+  if (!may_be_legacy_import(name)) return parse_record(name).kind == "legacy";
+  return !is_import_stream(name) ||
+         streams.get_accepted_seq(format_record({parse_subject(name), "complete"})) == 0;
+}
+
 // Equal bytes in two partitions are different rows, whichever directory a command names.
-std::uint64_t hash_file(const ImportSource& source) {
+// So are those that take their ids or endpoints from other columns.
+std::uint64_t hash_file(const FileSummary& file) {
+  const ImportSource& source = file.header->get_source();
   std::string target = fmt::format("{}:{}:{}", source.name, source.from_label, source.to_label);
+  for (const IdColumn& column : file.id_columns) {
+    const std::size_t index = column.column_index.value_or(0);
+    target += ':' + (index < file.header->get_stored_columns().size()
+                         ? std::to_string(index)
+                         : file.header->get_columns()[index].header);
+  }
   const std::filesystem::path path =
       is_s3_location(source.path) ? std::filesystem::path(source.path)
                                   : std::filesystem::absolute(source.path).lexically_normal();
@@ -87,7 +117,7 @@ std::vector<RecordedFile> identify_files(const ImportFiles& files) {
     if (index >= result.size()) return false;
     auto& [summary, hash, sum_hashes] = result[index];
     if (!summary.header->has_derived_ids() && summary.summed_properties.empty()) return true;
-    hash = hash_file(summary.header->get_source());
+    hash = hash_file(summary);
     for (const std::string& name : summary.summed_properties)
       sum_hashes.push_back(hash_text(name, hash));
     return true;
@@ -96,26 +126,35 @@ std::vector<RecordedFile> identify_files(const ImportFiles& files) {
 }
 
 std::set<std::string> select_exported_records(const std::vector<std::string>& stream_names) {
+  AcceptedSeqs seqs;
+  for (const std::string& name : stream_names) seqs[name] = 1;
+  const std::map<std::uint64_t, std::string> names = index_by_hash(seqs);
+  const ImportStreams streams(std::move(seqs));
   std::set<std::string> records;
   for (const std::string& name : stream_names) {
-    const std::string kind = parse_record(name).kind;
-    if (kind == "key" || kind == "ids" || kind == "legacy") records.insert(name);
-    if (may_be_legacy_import(name)) records.insert(format_record({0, "legacy"}));
+    Record record = parse_record(name);
+    if (record.kind == "key" || record.kind == "ids" || record.kind == "format")
+      records.insert(name);
+    if (lacks_records(name, streams)) records.insert(format_record({0, "legacy"}));
+    if (is_sum_of_a_run(record, names)) {
+      record.fields[1] = 0;
+      records.insert(format_record(record));
+    }
   }
   return records;
 }
 
 ImportRecords::ImportRecords(const ImportStreams& streams, bool has_new_ids)
     : streams_(streams), has_new_ids_(has_new_ids) {
-  std::map<std::uint64_t, std::string> names;
-  for (const auto& [name, seq] : streams.get_accepted_seqs()) names.emplace(hash_text(name), name);
+  const std::map<std::uint64_t, std::string> names = index_by_hash(streams.get_accepted_seqs());
   for (const auto& [name, seq] : streams.get_accepted_seqs()) add_record(name, names);
 }
 
 void ImportRecords::add_record(const std::string& name,
                                const std::map<std::uint64_t, std::string>& streams) {
-  const auto [subject, kind, fields] = parse_record(name);
-  may_have_legacy_ids_ |= kind == "legacy" || may_be_legacy_import(name);
+  const Record record = parse_record(name);
+  const auto& [subject, kind, fields] = record;
+  if (lacks_records(name, streams_)) unrecorded_run_ = name;
   if (kind == "key" && fields.size() == 4 && fields[1] > 0 &&
       fields[1] <= static_cast<std::uint64_t>(ScalarType::kTimestamp)) {
     KeyRecord& key = keys_[subject];
@@ -131,14 +170,30 @@ void ImportRecords::add_record(const std::string& name,
       if (subject > ids.generation) ids = {subject};
       if (subject == ids.generation) ids.checksums.insert(fields[index + 1]);
     }
-  } else if (kind == "sum" && fields.size() > 2 && streams.contains(fields[1])) {
+  } else if (kind == "format" && fields.size() == 2) {
+    FormatRecord& format = formats_[subject];
+    if (fields[0] > format.generation) format = {fields[0]};
+    if (fields[0] == format.generation) format.formats |= fields[1];
+  } else if (is_sum_of_a_run(record, streams)) {
     for (const std::uint64_t hash : std::span(fields).subspan(2))
-      sums_.emplace(hash, SumRecord{streams.at(fields[1]), fields[0]});
+      sums_.emplace(hash, SumRecord{fields[1] == 0 ? name : streams.at(fields[1]), fields[0]});
   }
 }
 
+std::uint8_t ImportRecords::get_id_formats(const IdColumn& column) const {
+  const auto stored = formats_.find(column.owner_hash);
+  return stored != formats_.end() ? stored->second.formats : 0;
+}
+
+const ImportRecords::KeyRecord* ImportRecords::find_key_record(const KeyColumn& column) const {
+  for (const std::uint64_t hash : {column.name_hash, column.property_hash}) {
+    if (const auto key = keys_.find(hash); key != keys_.end()) return &key->second;
+  }
+  return nullptr;
+}
+
 bool ImportRecords::lacks_key_record(const std::vector<FileSummary>& files) const {
-  const auto is_recorded = [&](const KeyColumn& key) { return keys_.contains(key.name_hash); };
+  const auto is_recorded = [&](const KeyColumn& key) { return find_key_record(key) != nullptr; };
   return !has_new_ids_ && std::ranges::any_of(files, [&](const FileSummary& file) {
     return !std::ranges::all_of(file.key_columns, is_recorded);
   });
@@ -149,28 +204,69 @@ std::map<std::uint64_t, ScalarType> ImportRecords::resolve_key_types(
   std::map<std::uint64_t, ScalarType> types;
   for (const FileSummary& file : files) {
     for (const KeyColumn& column : file.key_columns) {
-      const auto key = keys_.find(column.name_hash);
-      if (!has_new_ids_ && key != keys_.end() && !key->second.types.contains(column.type))
-        types[column.name_hash] = *key->second.types.begin();
+      const KeyRecord* key = find_key_record(column);
+      if (key != nullptr && !key->types.contains(column.type))
+        types[column.name_hash] = *key->types.begin();
     }
   }
   return types;
 }
 
-std::set<std::string> ImportRecords::check_key_columns(
-    const std::vector<RecordedFile>& files) const {
+std::set<std::string> ImportRecords::check_id_formats(const std::vector<RecordedFile>& files,
+                                                      bool accepts_conflicts) const {
+  constexpr std::uint8_t kDecimalFormats = kTrimmedDecimalIds | kPaddedDecimalIds;
+  std::map<std::uint64_t, FormatRecord> records = formats_;
+  for (const RecordedFile& file : files) {
+    for (const auto& [owner_hash, column_index, formats] : file.summary.id_columns) {
+      if (formats == 0) continue;
+      FormatRecord& record = records[owner_hash];
+      const auto adds_conflict = [&, added = formats](std::uint8_t pair) {
+        return (record.formats & pair) != pair && ((record.formats | added) & pair) == pair;
+      };
+      if (adds_conflict(kChosenIdFormats)) {
+        if (!accepts_conflicts) {
+          file.summary.header->throw_at(
+              0, column_index,
+              "earlier imports made other ids of such decimals or timestamps; omit --legacy-ids "
+              "and --exact-ids to match them, or delete their rows and pass --new-ids");
+        }
+        if (!has_new_ids_) continue;  // A repeated run does not replace the choice.
+        record = {record.generation + 1};
+      }
+      if (adds_conflict(kDecimalFormats) && !accepts_conflicts) {
+        file.summary.header->throw_at(
+            0, column_index,
+            "of this file and an earlier one, one has text ids such as 12.50, and the other "
+            "Parquet decimals, whose ids are spelled 12.5; pass --legacy-ids with their first "
+            "import to keep their scale, spell the texts alike, or pass --new-ids if no id is in "
+            "both");
+      }
+      record.formats |= formats;
+    }
+  }
+  std::set<std::string> names;
+  for (const auto& [owner_hash, record] : records)
+    names.insert(format_record({owner_hash, "format", {record.generation, record.formats}}));
+  return names;
+}
+
+std::set<std::string> ImportRecords::check_key_columns(const std::vector<RecordedFile>& files,
+                                                       bool accepts_conflicts) const {
   std::map<std::uint64_t, KeyRecord> keys;
   for (const RecordedFile& file : files) {
     for (const KeyColumn& column : file.summary.key_columns) {
-      const auto stored = keys_.find(column.name_hash);
-      KeyRecord initial = stored != keys_.end() ? stored->second : KeyRecord();
+      const KeyRecord* stored = find_key_record(column);
+      KeyRecord initial = stored != nullptr ? *stored : KeyRecord();
       if (has_new_ids_) initial = {initial.generation + 1};
       KeyRecord& key = keys.emplace(column.name_hash, initial).first->second;
       const std::uint8_t accepted_conflicts = key.spellings.get_conflicts();
       key.types.insert(column.type);
       key.spellings.add_spellings(column.spellings);
       const std::uint8_t conflicts = key.spellings.get_conflicts() & ~accepted_conflicts;
-      if (conflicts == 0 || has_new_ids_) continue;
+      // A later file may have the property's name as its header.
+      if (column.property_hash != column.name_hash && !keys_.contains(column.property_hash))
+        keys.emplace(column.property_hash, key);
+      if (conflicts == 0 || accepts_conflicts) continue;
       file.summary.header->throw_at(
           0, column.column_index,
           fmt::format("this column of --id-from is hashed as text. Of this file and an earlier "
@@ -193,7 +289,8 @@ std::set<std::string> ImportRecords::check_key_columns(
   return names;
 }
 
-std::set<std::string> ImportRecords::check_ids(const std::vector<RecordedFile>& files) const {
+std::set<std::string> ImportRecords::check_ids(const std::vector<RecordedFile>& files,
+                                               bool is_repeated) const {
   std::vector<std::uint64_t> hashes;
   for (const auto& [summary, hash, sum_hashes] : files) {
     const auto stored = ids_.find(hash);
@@ -210,9 +307,14 @@ std::set<std::string> ImportRecords::check_ids(const std::vector<RecordedFile>& 
     }
     hashes.insert(hashes.end(), {hash, summary.id_checksum});
   }
-  std::set<std::string> names = check_key_columns(files);
+  std::set<std::string> names = check_key_columns(files, has_new_ids_ || is_repeated);
+  names.merge(check_id_formats(files, has_new_ids_ || is_repeated));
   add_hash_records({id_generation_ + (has_new_ids_ ? 1 : 0), "ids"}, hashes, names);
   return names;
+}
+
+std::string ImportRecords::format_completion_record(const ImportIdentity& import) {
+  return format_record({parse_hexadecimal(import.fingerprint), "complete"});
 }
 
 std::vector<ImportRecords::SumRecord> ImportRecords::list_loads(
@@ -224,13 +326,13 @@ std::vector<ImportRecords::SumRecord> ImportRecords::list_loads(
         loads.push_back({entry->second.stream, entry->second.number, &summary});
     }
   }
-  // Release 0.3.0 wrote no records, but may have loaded one of the files, or the first ones.
+  // A run without records may have loaded one of the files, or the first ones.
   const FileSummary* summed_file = nullptr;
   const auto add_runs = [&](const std::string& fingerprint) {
     std::uint64_t number = 0;
     for (const std::string& stream : streams_.list_run_streams(fingerprint)) {
       ++number;
-      if (may_be_legacy_import(stream)) loads.push_back({stream, number, summed_file});
+      if (lacks_records(stream, streams_)) loads.push_back({stream, number, summed_file});
     }
   };
   for (const RecordedFile& file : files) {
@@ -252,6 +354,12 @@ ImportRecords::Load ImportRecords::choose_load(const ImportIdentity& import,
     return std::ranges::count(own_streams, load.stream) == 0;
   });
   if (other_load == loads.end()) {
+    if (import.summed_property && own_streams.empty() && !requested_run && unrecorded_run_) {
+      throw_error(kInvalid,
+                  "the files add to the sum {}, and the stream {} does not record whether it has "
+                  "loaded any of them; pass --run 1 if it has not",
+                  quote_text(*import.summed_property), quote_text(*unrecorded_run_));
+    }
     const ImportStreams::Choice choice = streams_.choose_run(import, requested_run);
     return {choice.stream, choice.run, choice.run + 1};
   }

@@ -5,10 +5,13 @@
 //   import-COLUMN-0-v3-record-key-GENERATION-TYPE-TYPED-CONTRADICTED   a KeyColumn
 //   import-GENERATION-0-v3-record-ids-FILE-CHECKSUM...                 each file's id_checksum
 //   import-FINGERPRINT-0-v3-record-sum-N-STREAM-FILE...   the Nth load of each file's sums
-//   import-0-0-v3-record-legacy                           ids of 0.3.0 came with an export
+//   import-OWNER-0-v3-record-format-GENERATION-FORMATS    an IdColumn
+//   import-FINGERPRINT-0-v3-record-complete               its -v2 runs have all their records
+//   import-0-0-v3-record-legacy                           an export had a run without records
 //
 // All fields are hexadecimal, and the first has 16 digits. FILE is a hash of a file's stored bytes
-// and of its target, and STREAM one of the run's name. The highest generation counts.
+// and of its target, and STREAM one of the run's name, or 0 if that is in another cluster.
+// The highest generation counts.
 // Errors are thrown as ErrorException.
 #pragma once
 
@@ -34,17 +37,23 @@ std::set<std::string> select_exported_records(const std::vector<std::string>& st
 
 class ImportRecords {
  public:
-  // With `has_new_ids`, records of keys and ids are replaced. `streams` outlives this object.
+  // With `has_new_ids`, files may contradict the records. `streams` outlives this object.
   ImportRecords(const ImportStreams& streams, bool has_new_ids);
 
-  bool may_have_legacy_ids() const { return may_have_legacy_ids_; }
+  // A stream whose files may have no records, such as a run of release 0.3.0.
+  const std::optional<std::string>& get_unrecorded_run() const { return unrecorded_run_; }
+  // The IdFormat bits that are recorded for the label or edge type.
+  std::uint8_t get_id_formats(const IdColumn& column) const;
   // Whether a key column of `files` has no recorded type, and --new-ids does not choose it.
   bool lacks_key_record(const std::vector<FileSummary>& files) const;
   // The value of CsvOptions::key_types under which `files` match the earlier imports.
   std::map<std::uint64_t, ScalarType> resolve_key_types(
       const std::vector<FileSummary>& files) const;
   // Fails if `files` would give a stored edge another id. Returns the records to add.
-  std::set<std::string> check_ids(const std::vector<RecordedFile>& files) const;
+  // With `is_repeated`, the cluster has a run of the same events, so their spellings are accepted.
+  std::set<std::string> check_ids(const std::vector<RecordedFile>& files, bool is_repeated) const;
+  // To be saved after all other records of `import`, if it has a run that they do not precede.
+  static std::string format_completion_record(const ImportIdentity& import);
 
   struct Load {
     std::string stream;
@@ -68,6 +77,10 @@ class ImportRecords {
     std::uint64_t generation = 0;
     std::set<std::uint64_t> checksums;
   };
+  struct FormatRecord {
+    std::uint64_t generation = 0;
+    std::uint8_t formats = 0;
+  };
   struct SumRecord {
     std::string stream;
     std::uint64_t number = 0;
@@ -75,14 +88,20 @@ class ImportRecords {
   };
 
   void add_record(const std::string& name, const std::map<std::uint64_t, std::string>& streams);
-  std::set<std::string> check_key_columns(const std::vector<RecordedFile>& files) const;
+  std::set<std::string> check_key_columns(const std::vector<RecordedFile>& files,
+                                          bool accepts_conflicts) const;
+  std::set<std::string> check_id_formats(const std::vector<RecordedFile>& files,
+                                         bool accepts_conflicts) const;
+  // Under the column's header, or else under its property's name. Null if there is none.
+  const KeyRecord* find_key_record(const KeyColumn& column) const;
   std::vector<SumRecord> list_loads(const std::vector<RecordedFile>& files) const;
 
   const ImportStreams& streams_;
   const bool has_new_ids_;
-  bool may_have_legacy_ids_ = false;
-  std::map<std::uint64_t, KeyRecord> keys_;  // By KeyColumn::name_hash.
-  std::map<std::uint64_t, IdRecord> ids_;    // By RecordedFile::hash.
+  std::optional<std::string> unrecorded_run_;
+  std::map<std::uint64_t, FormatRecord> formats_;  // By IdColumn::owner_hash.
+  std::map<std::uint64_t, KeyRecord> keys_;        // By KeyColumn::name_hash.
+  std::map<std::uint64_t, IdRecord> ids_;          // By RecordedFile::hash.
   std::uint64_t id_generation_ = 0;
   std::multimap<std::uint64_t, SumRecord> sums_;  // Of the runs that have an event.
 };

@@ -75,13 +75,18 @@ std::string ImportIdentity::format_run_stream(std::uint64_t number) const {
                      format_change_suffix(destructive_change_count));
 }
 
+std::string ImportIdentity::format_bulk_load_stream() const {
+  return fmt::format("{}{}-run1{}{}", kStreamPrefix, fingerprint, kLegacyStreamSuffix,
+                     format_change_suffix(destructive_change_count));
+}
+
 std::string ImportIdentity::format_sharded_load_stream(std::uint32_t shard_count) const {
   return fmt::format("{}{}{}{}", kStreamPrefix, shard_count, kShardedLoadInfix,
                      format_change_suffix(destructive_change_count));
 }
 
 std::string ImportIdentity::format_shard_record(std::uint32_t shard_index) const {
-  return fmt::format("{}{}{}", format_run_stream(1), kShardInfix, shard_index);
+  return fmt::format("{}{}{}", format_bulk_load_stream(), kShardInfix, shard_index);
 }
 
 bool is_shard_record(const std::string& name) {
@@ -178,12 +183,9 @@ std::vector<std::string> ImportStreams::list_run_streams(const std::string& fing
   return streams;
 }
 
-std::optional<std::string> ImportStreams::find_unidentified_import(
-    const ImportIdentity& import) const {
+std::optional<std::string> ImportStreams::find_unidentified_import() const {
   for (const auto& [name, accepted_seq] : accepted_seqs_) {
-    if (is_import_of_earlier_release(name) || name.starts_with(kRecoveredStreamPrefix) ||
-        (import.has_changed_value && may_be_legacy_import(name)))
-      return name;
+    if (is_import_of_earlier_release(name) || name.starts_with(kRecoveredStreamPrefix)) return name;
   }
   return std::nullopt;
 }
@@ -200,7 +202,7 @@ std::size_t ImportStreams::choose_summed_run(const ImportIdentity& import,
   }
   if (!runs.empty() && runs.back().is_complete) return runs.size();
   const std::size_t run = std::max<std::size_t>(runs.size(), 1);
-  if (const std::optional<std::string> name = find_unidentified_import(import)) {
+  if (const std::optional<std::string> name = find_unidentified_import()) {
     throw_error(ErrorCode::kInvalidRequest,
                 "the files add to the sum {}, and the stream {} does not record whether it has "
                 "loaded them; pass --run {} if it has not",

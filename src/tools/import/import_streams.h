@@ -2,10 +2,11 @@
 //
 // Each run of an import loads its events as the stream import-FINGERPRINT-runN-v3[-cC]. N increases
 // from run to run, and is at most 1 plus the number of events that all other streams had at its
-// start. C is the schema's destructive_change_count, unless that is 0. Release 0.3.0 wrote -v2, and
-// earlier ones other suffixes.
+// start. C is the schema's destructive_change_count, unless that is 0. A run ends in -v2 instead if
+// its records do not precede it: a bulk load, or any run of release 0.3.0. Earlier releases wrote
+// other suffixes.
 // Shards load as one stream, import-COUNT-shards-run1[-cC]. Its commit records the files of
-// shard I as a complete run: import-FINGERPRINT-run1-v3[-cC]-shardI gets the position 1.
+// shard I as a complete run: import-FINGERPRINT-run1-v2[-cC]-shardI gets the position 1.
 // The streams import-HASH-0-v3-record-TEXT hold what import_records.h describes.
 #pragma once
 
@@ -26,9 +27,9 @@ struct ImportIdentity {
   std::uint64_t destructive_change_count = 0;
   // The name of a property with the rule `sum` that a column adds to, if there is one.
   std::optional<std::string> summed_property;
-  bool has_changed_value = false;  // Release 0.3.0 gave the same files another fingerprint.
 
   std::string format_run_stream(std::uint64_t number) const;
+  std::string format_bulk_load_stream() const;
   std::string format_sharded_load_stream(std::uint32_t shard_count) const;
   std::string format_shard_record(std::uint32_t shard_index) const;
 };
@@ -36,7 +37,7 @@ struct ImportIdentity {
 // True for the streams of an import's events and of its records.
 bool is_import_stream(const std::string& name);
 
-// Whether release 0.3.0 has written the stream, or `backup recover` may have lost one that it has.
+// Whether the stream is a run that ends in -v2, or `backup recover` may have lost one.
 bool may_be_legacy_import(const std::string& name);
 
 inline constexpr std::string_view kRecordInfix = "-0-v3-record-";
@@ -80,7 +81,7 @@ class ImportStreams {
   // Ascending by number.
   std::vector<Run> list_runs(const ImportIdentity& import) const;
   // A stream that may hold a run of any files under another fingerprint.
-  std::optional<std::string> find_unidentified_import(const ImportIdentity& import) const;
+  std::optional<std::string> find_unidentified_import() const;
   std::size_t choose_summed_run(const ImportIdentity& import, const std::vector<Run>& runs) const;
 
   const AcceptedSeqs accepted_seqs_;

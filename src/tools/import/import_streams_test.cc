@@ -48,9 +48,7 @@ TEST(ImportStreamsTest, RunsOfRelease030Continue) {
   const std::string record = "import-0000000000000000-0-v3-record-legacy";
   EXPECT_EQ(choose_stream({{plain, 2}, {record, 1}}, kPlainImport), plain);
   EXPECT_EQ(choose_stream({{plain, 2}, {summed, 3}}, kSummedImport), summed);
-  ImportIdentity changed = kSummedImport;
-  changed.has_changed_value = true;
-  EXPECT_THAT(choose_stream({{plain, 2}}, changed), testing::HasSubstr("pass --run 1"));
+  EXPECT_EQ(kPlainImport.format_bulk_load_stream(), plain);
 }
 
 TEST(ImportStreamsTest, RecoveredPositionDoesNotResumeASum) {

@@ -57,6 +57,11 @@ void KeySpellings::add_text(std::string_view text) {
   if (text != "true" && text != "false") contradicted_spellings |= kBoolSpelling;
 }
 
+bool is_padded_decimal(std::string_view text) {
+  return text.ends_with('0') && std::ranges::count(text, '.') == 1 &&
+         text.find_first_not_of("0123456789.", text.starts_with('-') ? 1 : 0) == text.npos;
+}
+
 std::string_view describe_spelling(std::uint8_t spellings) {
   constexpr auto kDescriptions = std::to_array<std::string_view>(
       {"instants such as 2027-01-06T09:30:00.000Z", "local times such as 2027-01-06T09:30:00.000",

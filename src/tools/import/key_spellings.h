@@ -31,6 +31,18 @@ struct KeySpellings {
   bool operator==(const KeySpellings&) const = default;
 };
 
+// Of the ids of one label or edge type. Clusters keep these bits.
+enum IdFormat : std::uint8_t {
+  kExactIds = 1,  // These two mark a Parquet value whose id depends on CsvOptions::has_legacy_ids.
+  kLegacyIds = 2,
+  kTrimmedDecimalIds = 4,  // A Parquet decimal has lost trailing fractional zeros.
+  kPaddedDecimalIds = 8,   // An id has such zeros.
+};
+inline constexpr std::uint8_t kChosenIdFormats = kExactIds | kLegacyIds;
+
+// Whether `text` is a number such as 12.50.
+bool is_padded_decimal(std::string_view text);
+
 // An example of the first of `spellings`.
 std::string_view describe_spelling(std::uint8_t spellings);
 

@@ -56,27 +56,44 @@ ValidatedImport::ValidatedImport(std::vector<ImportSource> sources, const Schema
 ImportIdentity ValidatedImport::get_identity() const {
   const ImportFiles& files = get_files();
   return {files.compute_fingerprint(), files.get_row_count(),
-          reading_->schema.destructive_change_count, files.find_summed_property(),
-          std::ranges::any_of(files.summarize_files(), &FileSummary::has_changed_value)};
+          reading_->schema.destructive_change_count, files.find_summed_property()};
+}
+
+bool ValidatedImport::has_changed_value() const {
+  return std::ranges::any_of(get_files().summarize_files(), &FileSummary::has_changed_value);
+}
+
+void ValidatedImport::match_legacy_run(const ImportStreams& streams) {
+  const auto is_legacy = [](const auto& entry) { return may_be_legacy_import(entry.first); };
+  if (!has_changed_value() || has_run(streams, get_files()) ||
+      std::ranges::none_of(streams.get_accepted_seqs(), is_legacy)) {
+    return;
+  }
+  CsvOptions options = reading_->options;
+  options.has_legacy_values = true;
+  if (auto legacy = find_loaded_reading(streams, reading_->schema, std::move(options)))
+    reading_ = std::move(legacy);
 }
 
 void ValidatedImport::match_earlier_ids(const ImportStreams& streams, const ImportRecords& records,
-                                        bool has_new_rows) {
+                                        bool has_new_ids) {
   CsvOptions options = reading_->options;
   options.key_types = records.resolve_key_types(get_files().summarize_files());
-  if (records.may_have_legacy_ids() && records.lacks_key_record(get_files().summarize_files()))
+  if (records.get_unrecorded_run() && records.lacks_key_record(get_files().summarize_files()))
     recover_key_types(streams, options);
   if (!options.key_types.empty()) {
     const Status status = catch_error(
         [&] { reading_ = std::make_unique<Reading>(*this, reading_->schema, std::move(options)); });
-    if (!status) {
+    if (!status && (!has_new_ids || status.get_error().code != ErrorCode::kInvalidRequest)) {
       throw_error(status.get_error().code,
                   "{}\nA column of --id-from is read with the type that it had in earlier imports. "
-                  "Pass --new-ids if the graph has none of these rows.",
+                  "To replace that type for all later files, pass --new-ids.",
                   status.get_error().message);
     }
   }
-  if (records.may_have_legacy_ids()) match_legacy_ids(streams, has_new_rows);
+  // The corrected values would be another run, which adds to the sum again.
+  if (get_files().find_summed_property()) match_legacy_run(streams);
+  if (!reading_->options.has_legacy_ids.has_value()) match_id_formats(streams, records);
 }
 
 std::unique_ptr<ValidatedImport::Reading> ValidatedImport::find_loaded_reading(
@@ -91,7 +108,7 @@ std::unique_ptr<ValidatedImport::Reading> ValidatedImport::find_loaded_reading(
 void ValidatedImport::recover_key_types(const ImportStreams& streams, CsvOptions& options) const {
   if (has_run(streams, get_files())) return;
   CsvOptions legacy_options = options;
-  legacy_options.has_legacy_ids = true;
+  legacy_options.has_legacy_values = true;
   std::set<std::string> edge_types;
   const std::vector<FileSummary> files = get_files().summarize_files();
   for (const FileSummary& file : files) {
@@ -110,22 +127,36 @@ void ValidatedImport::recover_key_types(const ImportStreams& streams, CsvOptions
   }
 }
 
-void ValidatedImport::match_legacy_ids(const ImportStreams& streams, bool has_new_rows) {
-  const std::vector<FileSummary> files = get_files().summarize_files();
-  const auto file = std::ranges::find_if(
-      files, [](const FileSummary& summary) { return summary.changed_id_column.has_value(); });
-  if (file == files.end() || has_run(streams, get_files())) return;
+void ValidatedImport::match_id_formats(const ImportStreams& streams, const ImportRecords& records) {
   CsvOptions options = reading_->options;
-  options.has_legacy_ids = true;
-  if (auto legacy = find_loaded_reading(streams, reading_->schema, std::move(options))) {
-    reading_ = std::move(legacy);
-  } else if (!has_new_rows) {
-    file->header->throw_at(
-        0, file->changed_id_column,
-        "version 0.3.0 may have imported into this graph, and made other ids of this column's "
-        "decimals or timestamps; pass --legacy-ids to match what it stored, or --new-rows if it "
-        "stored none of these rows");
+  Status choice_status;
+  std::set<std::uint64_t> unknown_owners;
+  const bool is_ambiguous = records.get_unrecorded_run() && !has_run(streams, get_files());
+  for (const FileSummary& file : get_files().summarize_files()) {
+    for (const IdColumn& column : file.id_columns) {
+      if ((column.formats & kExactIds) == 0) continue;
+      const std::uint8_t formats = records.get_id_formats(column) & kChosenIdFormats;
+      if (formats == kLegacyIds) options.legacy_id_owners.insert(column.owner_hash);
+      if (formats != 0 || !is_ambiguous) continue;
+      unknown_owners.insert(column.owner_hash);
+      choice_status = catch_error([&] {
+        file.header->throw_at(
+            0, column.column_index,
+            "version 0.3.0 may have imported into this graph, and made other ids of these "
+            "decimals or timestamps; pass --legacy-ids to match what it stored, or --exact-ids "
+            "if it stored no such id of this label or edge type. The cluster keeps the choice");
+      });
+    }
   }
+  if (!choice_status) {
+    CsvOptions legacy_options = options;
+    legacy_options.has_legacy_values = true;
+    if (!find_loaded_reading(streams, reading_->schema, std::move(legacy_options)))
+      get_or_throw(choice_status);
+    options.legacy_id_owners.merge(unknown_owners);
+  }
+  if (!options.legacy_id_owners.empty())
+    reading_ = std::make_unique<Reading>(*this, reading_->schema, std::move(options));
 }
 
 }  // namespace epochgraph

@@ -14,12 +14,20 @@ class ValidatedImport {
   const ImportFiles& get_files() const { return reading_->files; }
   ImportIdentity get_identity() const;
 
-  // Validates the files again if earlier imports have read their ids differently, which ends the
-  // life of the earlier get_files. `has_new_rows` states that no earlier release stored a row.
+  // Whether release 0.3.0 read a Parquet value of the files differently.
+  bool has_changed_value() const;
+
+  // The next two may validate the files again, which ends the life of the earlier get_files.
+  // Reads all values as release 0.3.0 did, if only that continues a run of `streams`.
+  void match_legacy_run(const ImportStreams& streams);
+  // Reads the ids as earlier imports did. With `has_new_ids`, a key column whose values lack its
+  // recorded type keeps its own.
   void match_earlier_ids(const ImportStreams& streams, const ImportRecords& records,
-                         bool has_new_rows);
+                         bool has_new_ids);
   // Changes the events, but not the identity, which a bulk load and release 0.3.0 share.
-  void keep_stored_ttl() { reading_->options.keeps_stored_ttl = true; }
+  void keep_stored_ttl() {
+    reading_->options.keeps_stored_ttl = reading_->options.omits_null_properties;
+  }
 
  private:
   struct Reading {
@@ -35,7 +43,7 @@ class ValidatedImport {
                                                CsvOptions options) const;
   // Sets the key types under which release 0.3.0, which recorded none, has loaded the files.
   void recover_key_types(const ImportStreams& streams, CsvOptions& options) const;
-  void match_legacy_ids(const ImportStreams& streams, bool has_new_rows);
+  void match_id_formats(const ImportStreams& streams, const ImportRecords& records);
 
   const std::vector<ImportSource> sources_;
   const std::size_t thread_count_;

@@ -194,23 +194,30 @@ Result<Scalar> ParquetEventMapping::convert_value(const EventField& field, Parqu
     if (simdjson::validate_utf8(value.bytes)) return parse_field(field, {value.bytes, true});
     return make_error(kInvalid, "the value is not UTF-8; convert a binary column to text");
   }
-  const bool is_legacy_id = field.is_id_part && options_.has_legacy_ids;
   bool is_changed = false;
-  if (is_time(value.tag) && is_legacy_id) {
+  if (is_time(value.tag)) {
+    ParquetValue exact_value = value;
+    const Result<bool> result = apply_time_conventions(
+        layout_.columns[*field.column_index], field.type, field.format.timestamps, exact_value);
+    if (!field.is_legacy) RETURN_IF_ERROR(result);
+    is_changed = !result || *result;
     value.nanoseconds = 0;
-  } else if (is_time(value.tag)) {
-    const Result<bool> result = apply_time_conventions(layout_.columns[*field.column_index],
-                                                       field.type, field.format.timestamps, value);
-    RETURN_IF_ERROR(result);
-    is_changed = *result;
+    if (!field.is_legacy) value = exact_value;
   }
   // An id must not depend on its column's scale.
-  const bool keeps_scale = field.type == ScalarType::kString && (!field.is_id_part || is_legacy_id);
-  if (value.tag == ParquetTag::kDecimal && field.type == ScalarType::kString && !keeps_scale)
+  const bool is_text = field.type == ScalarType::kString;
+  const bool keeps_scale = is_text && (!field.id_index || field.is_legacy);
+  const bool is_decimal_id = value.tag == ParquetTag::kDecimal && is_text && field.id_index;
+  if (is_decimal_id)
     is_changed = value.word > 0 && ByteReader(value.bytes).read_fixed<__int128>() % 10 == 0;
   observed.has_changed_value |= is_changed;
-  if (is_changed && field.is_id_part) observed.changed_id_column = field.column_index;
-  if (field.key_index && field.type == ScalarType::kString)
+  if (is_changed && field.id_index) {
+    std::uint8_t& formats = observed.id_formats[*field.id_index];
+    formats |= field.is_legacy ? kLegacyIds : kExactIds;
+    if (is_decimal_id && field.is_key && !keeps_scale) formats |= kTrimmedDecimalIds;
+  }
+  // With its scale, a decimal has no single spelling.
+  if (field.key_index && is_text && !(is_decimal_id && keeps_scale))
     observed.key_spellings[*field.key_index].typed_spellings |= get_spelling(value.tag);
 
   if (is_time(value.tag) && (value.word < kMinTimestampMs || value.word > kMaxTimestampMs))
@@ -254,7 +261,6 @@ std::uint64_t ParquetEventMapping::convert_block(const RowBlock& block, std::uin
       return parse_field(field,
                          header_.get_partition_cells()[column_index - layout_.columns.size()]);
     if (const std::optional<IndexRange>& range = layout_.columns[column_index].index_range) {
-      observed.has_changed_value = true;
       return convert_value(field,
                            {ParquetTag::kInt, range->get_value(block.first_line - 1 + row_count)},
                            index_buffer, observed);
@@ -272,7 +278,7 @@ std::uint64_t ParquetEventMapping::convert_block(const RowBlock& block, std::uin
     }
     std::size_t column_index = 0;
     const Status status =
-        append_event(first_seq + row_count, read_value, key, events, column_index);
+        append_event(first_seq + row_count, read_value, key, observed, events, column_index);
     if (!status)
       header_.throw_at(block.first_line + row_count, column_index, status.get_error().message);
     if (visitor && header_.has_derived_ids()) visitor(key.compute_digest(), row_count);

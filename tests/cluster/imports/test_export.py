@@ -10,7 +10,7 @@ import pytest
 from harness.client import Client, wait_until
 from harness.cluster import Cluster, run_command
 from harness.commands import kill_command_at_request, start_command
-from harness.events import delete_node, upsert_node
+from harness.events import delete_node, upsert_edge, upsert_node
 from harness.holding_proxy import HoldingProxy
 from harness.warehouse_graph import create_graph, fetch_graph
 
@@ -185,3 +185,25 @@ def test_element_of_several_entries_is_one_row(start_cluster, target, tmp_path: 
     assert "Exported 1 rows" in run_client(origin, "export", "--to", tmp_path / "out").stdout
     run_client(target, "import", "--from", tmp_path / "out")
     assert fetch_graph(target.create_client()) == fetch_graph(client)
+
+
+def test_bulk_import_gives_an_unset_ttl_property_no_version(start_cluster, target, tmp_path):
+    edge_type = {
+        "endpoints": [["A", "A"]],
+        "props": {"end": "timestamp", "revision": "int"},
+        "merge": {"end": {"latest_by": "revision"}},
+        "ttl": {"property": "end", "duration": "P30D"},
+    }
+    schema = {"nodes": {"A": {"id": "int"}}, "edges": {"E": edge_type}}
+    source, directory = start_cluster(partitions=1, **SMALL_LAYOUT), tmp_path / "out"
+    source.create_client().put_schema(schema)
+    edge = ("E", ("A", 1), ("A", 2))
+    source.create_client().append_events([upsert_edge(*edge, end=None, revision=5)])
+    # The nodes make the export large enough for a bulk load.
+    (tmp_path / "a.csv").write_text("id\n" + "".join(f"{index}\n" for index in range(1_000_000)))
+    run_client(source, "import", "--force", "--nodes", f"A={tmp_path}/a.csv")
+    run_client(source, "export", "--to", directory)
+    run_client(target, "import", "--from", directory)
+    end, client = "9000-01-01T00:00:00.000Z", target.create_client()
+    client.append_events([upsert_edge(*edge, end=end, revision=4)])
+    assert client.fetch_rows("MATCH (:A {id: 1})-[e:E]->() RETURN e.end") == [[end]]

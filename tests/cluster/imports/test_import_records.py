@@ -8,6 +8,7 @@ import pytest
 
 from harness.client import wait_until
 from harness.cluster import Cluster, run_command
+from harness.commands import kill_command_at_request
 from harness.events import suppress_node, upsert_edge
 
 SUMMED_LABEL = {
@@ -124,6 +125,57 @@ def test_file_adds_to_a_sum_once_per_run(cluster: Cluster, tmp_path: Path, first
     assert fetch_total() == 5 * 32
     run_import(cluster, "--nodes", f"A={write_day(32)}", *BERLIN)
     assert fetch_total() == 5 * 33
+
+
+def test_file_loads_with_other_endpoint_columns(cluster: Cluster, tmp_path: Path):
+    path = tmp_path / "a.csv"
+    path.write_text("payer,payee,reference\n1,2,r\n")
+    for columns in [["payer=from", "payee=to"], ["payer=to", "payee=from"]] * 2:
+        options = ["--id-from", "reference", "--column", *columns]
+        run_import(cluster, "--edges", f"SENT:A:A={path}", *options)
+    assert fetch_row(cluster, "MATCH ()-[s:SENT]->() RETURN count(s)") == [2]
+
+
+def test_key_type_outlives_new_ids_and_a_renamed_column(cluster: Cluster, tmp_path: Path):
+    def import_row(header: str, day: int, suffix: str, *options: str) -> None:
+        path = tmp_path / "a.csv"
+        path.write_text(f"from,to,{header}\n1,2,2027-01-0{day}T09:00:00Z{suffix}")
+        run_import(cluster, "--edges", f"SENT:A:A={path}", "--id-from", "paid", *options)
+
+    import_row("paid", 1, "")
+    put_edge_properties(cluster, tmp_path, {"paid": "timestamp"})
+    import_row("paid", 2, "", "--new-ids")
+    import_row("paid", 1, "\n")
+    import_row("time", 1, "", "--column", "time=paid")
+    assert fetch_row(cluster, "MATCH ()-[s:SENT]->() RETURN count(s)") == [2]
+
+
+def test_bulk_load_that_is_killed_at_its_commit_adds_once(cluster: Cluster, tmp_path: Path):
+    paths = [tmp_path / f"{index}.csv" for index in range(2)]
+    for index, path in enumerate(paths):
+        path.write_text(f"id,total\n1,{index + 5}\n")
+    first, second = (["--nodes", f"A={path}"] for path in paths)
+    # The second comparison of the shard's totals follows the commit, and precedes the records.
+    address = cluster.create_client().address
+    kill_command_at_request(address, "/v1/load/shares", 1, "import", *first, *SHARD_OPTIONS)
+    assert "--run 2" in get_refusal(cluster, *second, *first)
+    assert "--run 1" in get_refusal(cluster, *second)
+    run_import(cluster, *first, *SHARD_OPTIONS)
+    assert "--run 2" in get_refusal(cluster, *second, *first)
+    run_import(cluster, *second)
+    assert fetch_row(cluster, "MATCH (a:A) RETURN a.total") == [11]
+
+
+def test_copy_of_an_export_knows_the_summed_files(cluster: Cluster, start_cluster, tmp_path: Path):
+    path = tmp_path / "a.csv"
+    path.write_text("id,total\n1,5\n")
+    run_import(cluster, "--nodes", f"A={path}")
+    run_command("export", "--url", cluster.get_url(), "--to", tmp_path / "out")
+    target = start_cluster(partitions=1, replicas=1, sequencers=1, gateways=1, storage_nodes=1)
+    run_import(target, "--from", tmp_path / "out")
+    assert "--run 2" in get_refusal(target, "--nodes", f"A={path}")
+    run_import(target, "--nodes", f"A={path}", "--run", 2)
+    assert fetch_row(target, "MATCH (a:A) RETURN a.total") == [10]
 
 
 def test_repeated_import_loads_a_row_whose_suppression_has_ended(cluster, tmp_path) -> None:

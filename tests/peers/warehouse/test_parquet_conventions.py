@@ -169,18 +169,42 @@ def test_edges_of_release_030_keep_their_ids(start_cluster, tmp_path):
     event = {"op": "upsert_edge", "type": "SENT", "from": node, "to": node, "id": edge_id}
     client.append_events([event], "import-858b03b11bccd244-run1-v2")
     times = pa.array([MICROSECONDS + 100, MICROSECONDS + 5100], pa.timestamp("us", "UTC"))
-    run_import(cluster, *write_keys(tmp_path / "a", 1, times[:1]))
     arguments = write_keys(tmp_path / "b", 1, times)
-    assert "--legacy-ids" in get_failure(cluster, *arguments)
-    assert fetch_edge_ids(cluster, 1) == [edge_id]
-    run_import(cluster, *arguments, "--legacy-ids")
-    assert len(fetch_edge_ids(cluster, 1)) == 2
-    run_import(cluster, *write_keys(tmp_path / "c", 2, times), "--new-rows")
-
     run_command("export", "--url", cluster.get_url(), "--to", tmp_path / "out")
     copy = start_cluster(**SMALL_LAYOUT)
     run_import(copy, "--from", tmp_path / "out")
-    assert "--legacy-ids" in get_failure(copy, *arguments)
+    for target in (cluster, copy):
+        assert "--legacy-ids" in get_failure(target, *arguments)
+    assert fetch_edge_ids(cluster, 1) == [edge_id]
+
+    # A command of 0.3.0 records the choice, and so does the option.
+    run_import(cluster, *write_keys(tmp_path / "a", 1, times[:1]))
+    run_import(copy, *write_keys(tmp_path / "c", 1, times[1:]), "--legacy-ids")
+    for target in (cluster, copy):
+        assert "omit --legacy-ids" in get_failure(
+            target, *write_keys(tmp_path / "d", 2, times), "--exact-ids"
+        )
+        run_import(target, *arguments)
+        assert len(fetch_edge_ids(target, 1)) == 2 and edge_id in fetch_edge_ids(target, 1)
+
+
+def test_decimal_id_is_one_node_in_parquet_and_csv(start_cluster, tmp_path):
+    def write_ids(*texts: str) -> str:
+        ids = pa.array(map(Decimal, texts), pa.decimal128(10, 2))
+        pq.write_table(pa.table({"id": ids}), tmp_path / "a.parquet")
+        return f"Card={tmp_path}/a.parquet"
+
+    cluster = start_cluster(**SMALL_LAYOUT)
+    cluster.create_client().put_schema(SCHEMA)
+    (tmp_path / "a.csv").write_text("id\n4711.10\n")
+    arguments = ["--nodes", write_ids("4711.10"), f"Card={tmp_path}/a.csv"]
+    assert "--legacy-ids" in get_failure(cluster, *arguments)
+    run_import(cluster, "--nodes", arguments[2])
+    assert "--legacy-ids" in get_failure(cluster, *arguments[:2])
+    run_import(cluster, *arguments, "--legacy-ids")
+    run_import(cluster, "--nodes", write_ids("4711.10", "5"))
+    rows = cluster.create_client().fetch_rows("MATCH (c:Card) RETURN c.id ORDER BY c.id")
+    assert rows == [["4711.10"], ["5.00"]]
 
 
 def test_int96_of_spark_is_an_instant(cluster, tmp_path):
