@@ -6,6 +6,7 @@
 and threads that were still starting needed their first ones. This was inferred from the room at rest; no failing allocation was traced.
 
 **Fix.** That floor is at least 12 MiB, but at most 3/16 of the reserve, so that it stays below the floor of admitted deletes.
+Under a limit of less than 96 MiB it is unchanged, since the raise would be less than one region. Raising it there too failed `ReplicasBelowHalfOfTheReserveApplyDeletes`.
 
 **Wrong guesses.** A parallel replay, which does not start for so small a graph; the workers' stacks, which exist before the first step.
 
@@ -13,4 +14,4 @@ and threads that were still starting needed their first ones. This was inferred 
 
 **Test.** `MemoryFloorTest`, and the test above.
 
-**Cost.** Under limits below 288 MiB, epochs wait up to 4 MiB earlier.
+**Cost.** Under limits of 96 to 288 MiB, epochs wait up to 4 MiB earlier, also those of deletes.

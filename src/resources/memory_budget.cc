@@ -11,7 +11,8 @@ constexpr std::uint64_t kMinReserveBytes = std::uint64_t{256} << 20;
 constexpr std::uint64_t kMaxQueryFloorBytes = std::uint64_t{128} << 20;
 // What a few threads may map at once for small allocations: a region, or a block of jemalloc's
 // metadata, takes 2 MiB and as much again for its alignment.
-constexpr std::uint64_t kAllocatorStepBytes = std::uint64_t{12} << 20;
+constexpr std::uint64_t kAllocatorRegionBytes = std::uint64_t{2} << 20;
+constexpr std::uint64_t kAllocatorStepBytes = 6 * kAllocatorRegionBytes;
 constexpr std::uint64_t kQueueShareDivisor = 6;
 constexpr std::uint64_t kCreditDivisor = 8;
 // Bounds the credit, so that a limit which is set or lowered at run time is soon noticed.
@@ -82,7 +83,9 @@ std::uint64_t compute_memory_floor(MemoryPriority priority, std::uint64_t limit_
   constexpr auto kSixteenths = std::to_array<std::uint64_t>({20, 18, 16, 14, 12, 8, 0, 4, 2, 1, 0});
   static_assert(kSixteenths.size() == kMemoryPriorityCount);
   const std::uint64_t floor_bytes = reserve_bytes / 16 * kSixteenths[get_index(priority)];
-  if (priority != MemoryPriority::kClosingEpoch) return floor_bytes;
+  // A raise by less than one region would prevent no failure, and only take room from deletes.
+  if (priority != MemoryPriority::kClosingEpoch || reserve_bytes / 16 < kAllocatorRegionBytes)
+    return floor_bytes;
   // It stays below the floor of the deletes that the sequencers admit.
   return std::clamp(kAllocatorStepBytes, floor_bytes, reserve_bytes / 16 * 3);
 }

@@ -44,6 +44,7 @@ TEST(MemoryFloorTest, EpochsLeaveRoomForTheAllocatorUnderASmallLimit) {
   const auto compute_floor = [](MemoryPriority priority, std::uint64_t limit_bytes) {
     return compute_memory_floor(priority, limit_bytes, compute_memory_reserve(limit_bytes, 0));
   };
+  EXPECT_EQ(compute_floor(kClosingEpoch, 72 * kMebibyte), 3 * kMebibyte);
   EXPECT_EQ(compute_floor(kClosingEpoch, 144 * kMebibyte), 9 * kMebibyte);
   EXPECT_EQ(compute_floor(kClosingEpoch, 240 * kMebibyte), 12 * kMebibyte);
   EXPECT_EQ(compute_floor(kClosingEpoch, 480 * kMebibyte), 20 * kMebibyte);
