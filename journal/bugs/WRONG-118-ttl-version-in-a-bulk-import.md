@@ -8,4 +8,4 @@
 
 **Cost.** The records of an export are decoded and encoded once more, which was not measured. An interrupted load of 0.3.0 with such an edge must be aborted.
 
-**Test.** `test_bulk_import_gives_an_unset_ttl_property_no_version` in `tests/cluster/imports/test_export.py`.
+**Test.** `test_import_gives_an_unset_ttl_property_no_version` in `tests/cluster/imports/test_export.py`.

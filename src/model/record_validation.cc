@@ -93,6 +93,11 @@ void check_required_properties(const Record& record, const Schema& schema, bool 
   for (const PropertyUpdate& update : record.properties) {
     const PropertyDefinition& definition = definitions[update.property.value];
     if (definition.merge_rule != MergeRule::kLatestBy) continue;
+    // The null of add_missing_ttl_property has its own version, which no event can name.
+    if (update.value.is_null() &&
+        find_update(record.properties, definition.version_property) != nullptr) {
+      continue;
+    }
     const Scalar* version = find_update(record.properties, definition.order_property);
     if (version != nullptr && !version->is_null()) continue;
     throw_error(ErrorCode::kInvalidEvent,

@@ -229,16 +229,20 @@ Status EventMapping::append_properties(ValueReader read_value, std::string& even
     column_index = *field.column_index;
     const Result<Scalar> value = read_value(field);
     RETURN_IF_ERROR(value);
-    if (field.is_null_omitted && value->is_null() && (!field.is_ttl || options_.keeps_stored_ttl)) {
-      lacks_ttl |= field.is_ttl;
-      continue;
-    }
-    if (field.order_column_index) {
+    const auto lacks_order = [&] {
+      if (!field.order_column_index) return false;
       column_index = *field.order_column_index;
       const Result<Scalar> order = read_value(
           *std::ranges::find(fields_, field.order_column_index, &EventField::column_index));
-      if (order && order->is_null()) return make_missing_order_error();
+      return order && order->is_null();
+    };
+    // The fingerprint has the null of a ttl as in release 0.3.0, which refused it without an order.
+    if (field.is_null_omitted && value->is_null() &&
+        (!field.is_ttl || options_.keeps_stored_ttl || lacks_order())) {
+      lacks_ttl |= field.is_ttl;
+      continue;
     }
+    if (lacks_order()) return make_missing_order_error();
     if (std::exchange(has_properties, true)) {
       events += ',';
     } else {

@@ -187,7 +187,10 @@ def test_element_of_several_entries_is_one_row(start_cluster, target, tmp_path: 
     assert fetch_graph(target.create_client()) == fetch_graph(client)
 
 
-def test_bulk_import_gives_an_unset_ttl_property_no_version(start_cluster, target, tmp_path):
+@pytest.mark.parametrize("node_count", [1, 1_000_000], ids=["log", "bulk"])
+def test_import_gives_an_unset_ttl_property_no_version(
+    start_cluster, target, tmp_path: Path, node_count: int
+) -> None:
     edge_type = {
         "endpoints": [["A", "A"]],
         "props": {"end": "timestamp", "revision": "int"},
@@ -199,11 +202,17 @@ def test_bulk_import_gives_an_unset_ttl_property_no_version(start_cluster, targe
     source.create_client().put_schema(schema)
     edge = ("E", ("A", 1), ("A", 2))
     source.create_client().append_events([upsert_edge(*edge, end=None, revision=5)])
-    # The nodes make the export large enough for a bulk load.
-    (tmp_path / "a.csv").write_text("id\n" + "".join(f"{index}\n" for index in range(1_000_000)))
+    edge_without_order = ("E", ("A", 3), ("A", 4))
+    source.create_client().append_events([upsert_edge(*edge_without_order) | {"keep_ttl": True}])
+    # A million nodes make the export large enough for a bulk load.
+    (tmp_path / "a.csv").write_text("id\n" + "".join(f"{index}\n" for index in range(node_count)))
     run_client(source, "import", "--force", "--nodes", f"A={tmp_path}/a.csv")
     run_client(source, "export", "--to", directory)
     run_client(target, "import", "--from", directory)
     end, client = "9000-01-01T00:00:00.000Z", target.create_client()
     client.append_events([upsert_edge(*edge, end=end, revision=4)])
     assert client.fetch_rows("MATCH (:A {id: 1})-[e:E]->() RETURN e.end") == [[end]]
+    query = "MATCH (:A {id: 3})-[e:E]->() RETURN e.end, e.revision"
+    assert client.fetch_rows(query) == [[None, None]]
+    client.append_events([upsert_edge(*edge_without_order, end=end, revision=-(2**63))])
+    assert client.fetch_rows(query) == [[end, -(2**63)]]
