@@ -46,6 +46,28 @@ void record_start_offsets(const PartitionOffsets& start_offsets,
   binding.earliest_offsets = std::move(offsets);
 }
 
+// True for valid explicit offsets, unless all are 0, which is equivalent to "earliest".
+bool starts_after_messages(const SourceDefinition& definition,
+                           const PartitionOffsets& end_offsets) {
+  return definition.start_mode == StartMode::kOffsets &&
+         definition.start_offsets.size() == end_offsets.size() &&
+         std::ranges::any_of(definition.start_offsets, [](auto offset) { return offset > 0; });
+}
+
+// The offset 0 keeps the earlier start offset in `binding`, and thus that start's caught-up time.
+TimestampMs include_earlier_start(const EpochTimeline& timeline, const SourceState& source,
+                                  const TopicBinding& binding, TimestampMs time) {
+  const PartitionOffsets& offsets = source.definition.start_offsets;
+  const PartitionOffsets earlier_offsets = binding.earliest_offsets.value_or(PartitionOffsets());
+  const Result<TimestampMs> saved_time = decode_source_record<TimestampMs>(
+      timeline.get_metadata().find_value(make_caught_up_time_key(source.name)).value_or(""));
+  for (std::size_t partition = 0; saved_time && partition < offsets.size(); ++partition) {
+    if (offsets[partition] == 0 && get_offset(earlier_offsets, partition) > 0)
+      return std::min(time, *saved_time);
+  }
+  return time;
+}
+
 // A source that a recovery has lost is indistinguishable from a new one. Resolving its "latest"
 // again would skip the messages since the failure.
 Status check_latest_is_unambiguous(const EpochTimeline& timeline, std::string_view name,
@@ -149,7 +171,16 @@ Status SourceRegistry::fetch_topic_state(SourceDefinition& definition, bool need
   RETURN_IF_ERROR(offsets);
   lookup.end_offsets = *std::move(offsets);
   lookup.identity = topic->identity;
-  if (!definition.start_time) return {};
+  if (!definition.start_time) {
+    if (lookup.has_positions || !starts_after_messages(definition, *lookup.end_offsets)) return {};
+    const Result<TimestampMs> time =
+        find_min_start_time(context_.create_client, **client, definition, *lookup.end_offsets,
+                            lookup.min_start_time, request_timeout);
+    // Without "allow_compaction", the time matters only if a later PUT adds that.
+    if (definition.rules.allows_compaction()) RETURN_IF_ERROR(time);
+    lookup.min_start_time = time ? *time : kUnknownStartTime;
+    return {};
+  }
   offsets = resolve_start_time(context_.create_client, **client, definition, *lookup.end_offsets,
                                request_timeout);
   RETURN_IF_ERROR(offsets);
@@ -189,7 +220,11 @@ void SourceRegistry::look_up_topic(std::shared_ptr<Change> change, SourceDefinit
       (!current || !has_same_start(current->definition, definition) ||
        (is_topic_unseen(current->binding) && current->definition.brokers != definition.brokers));
   const Duration timeout = std::min(get_remaining_time(*change) / 4, kMaxLookupRequestTimeout);
-  TopicLookup lookup{context_.get_timeline().get_newest_epoch()};
+  const Epoch epoch = context_.get_timeline().get_newest_epoch();
+  TopicLookup lookup{
+      .watermark = epoch,
+      .has_positions = !read_positions(context_.get_timeline(), change->name, epoch).empty(),
+      .min_start_time = context_.loop.get_wall_time()};
   // `change` moves back to the event loop, whose thread must destroy its callback.
   lookup_threads_.start_thread([=, this, change = std::move(change)]() mutable {
     Status status = validate_mapping(definition, catalog);
@@ -286,7 +321,7 @@ Result<Updates> SourceRegistry::build_put_updates(const std::string& name,
     record_start_offsets(source.definition.start_offsets, *lookup.end_offsets, *binding);
     has_new_offsets = true;
     // The start may precede the messages that the watermark describes.
-    if (!has_positions && source.definition.start_time) source.progress.watermark = {};
+    if (!has_positions) source.progress.watermark = {};
     if (binding->identity == TopicIdentity()) binding->identity = lookup.identity;
     is_binding_changed = true;
   }
@@ -304,12 +339,14 @@ Result<Updates> SourceRegistry::build_put_updates(const std::string& name,
                    source.definition.start_offsets) > 0)) {
     updates.push_back(make_replay_barrier(timeline, name));
   }
-  if ((has_new_offsets && !has_positions) ||
-      (current && confirms_expired_tombstones(timeline, *current, source.definition))) {
+  const bool is_confirmed =
+      current && !starts_over && confirms_expired_tombstones(timeline, *current, source.definition);
+  if (is_confirmed || (has_new_offsets && !has_positions)) {
     // The graph is declared to reflect the topic up to the new start.
-    updates.push_back({make_caught_up_time_key(name),
-                       encode_source_record(
-                           source.definition.start_time.value_or(context_.loop.get_wall_time()))});
+    const TimestampMs time = source.definition.start_time.value_or(
+        is_confirmed ? context_.loop.get_wall_time()
+                     : include_earlier_start(timeline, source, *binding, lookup.min_start_time));
+    updates.push_back({make_caught_up_time_key(name), encode_source_record(time)});
   } else if (starts_over) {
     updates.push_back({make_caught_up_time_key(name)});
   }

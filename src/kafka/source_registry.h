@@ -44,6 +44,9 @@ class SourceRegistry {
   // The state of the brokers at a PUT.
   struct TopicLookup {
     SourceWatermark watermark;
+    bool has_positions = false;
+    // The PUT's wall time. For a first start at explicit offsets, see find_min_start_time.
+    TimestampMs min_start_time = 0;
     std::optional<PartitionOffsets> end_offsets;  // Absent if the PUT keeps the start offsets.
     TopicIdentity identity;
   };

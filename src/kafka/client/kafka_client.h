@@ -60,6 +60,7 @@ struct LogRecord {
   std::int64_t offset = 0;
   std::size_t value_size = 0;
   std::uint64_t fingerprint = 0;  // Of a message.
+  TimestampMs timestamp = 0;      // Of a message.
 };
 
 inline constexpr Duration kKafkaRequestTimeout = 2s;

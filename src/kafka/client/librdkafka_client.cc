@@ -605,9 +605,10 @@ Result<std::optional<LogRecord>> LibrdkafkaClient::poll_record(std::size_t parti
   const auto convert_message = [](rd_kafka_message_t* message, void* opaque) {
     Outcome& outcome = *static_cast<Outcome*>(opaque);
     if (message->err == RD_KAFKA_RESP_ERR_NO_ERROR) {
+      const TimestampMs timestamp = rd_kafka_message_timestamp(message, nullptr);
+      const std::string_view value(static_cast<const char*>(message->payload), message->len);
       *outcome = {LogRecord::Kind::kMessage, message->offset, message->len,
-                  compute_fingerprint(rd_kafka_message_timestamp(message, nullptr),
-                                      {static_cast<const char*>(message->payload), message->len})};
+                  compute_fingerprint(timestamp, value), timestamp};
     } else if (message->err == RD_KAFKA_RESP_ERR__PARTITION_EOF) {
       *outcome = {LogRecord::Kind::kEndOfPartition, message->offset};
     } else {

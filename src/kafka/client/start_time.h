@@ -1,4 +1,5 @@
-// Resolves a source's start time to offsets, without passing a removed message that may be later.
+// Converts between a source's start time and its start offsets. A removed message has no timestamp,
+// so both directions use the messages before it.
 // Threads: any but the event loop's, since it blocks.
 #pragma once
 
@@ -13,5 +14,16 @@ Result<PartitionOffsets> resolve_start_time(const KafkaClientFactory& create_cli
                                             KafkaClient& client, const SourceDefinition& definition,
                                             const PartitionOffsets& end_offsets,
                                             Duration request_timeout);
+
+// A caught-up time that is beyond every delete.retention.ms in practice.
+inline constexpr TimestampMs kUnknownStartTime = 0;
+
+// Returns a lower bound, at most `max_time`, on the timestamps of the messages from
+// `definition.start_offsets` up to `end_offsets`, including removed ones, or kUnknownStartTime.
+// Assumes that timestamps ascend within a partition.
+Result<TimestampMs> find_min_start_time(const KafkaClientFactory& create_client,
+                                        KafkaClient& client, const SourceDefinition& definition,
+                                        const PartitionOffsets& end_offsets, TimestampMs max_time,
+                                        Duration request_timeout);
 
 }  // namespace epochgraph

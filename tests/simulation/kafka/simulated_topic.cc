@@ -204,7 +204,8 @@ class SimulatedKafkaClient final : public KafkaClient {
         return std::optional(LogRecord{LogRecord::Kind::kTransactionMarker, offset});
       const std::string value = record.value.value_or("");
       return std::optional(LogRecord{LogRecord::Kind::kMessage, offset, value.size(),
-                                     compute_fingerprint(record.timestamp, value)});
+                                     compute_fingerprint(record.timestamp, value),
+                                     record.timestamp});
     }
     if (!fetcher.mark_end_as_reported()) return std::optional<LogRecord>();
     return std::optional(LogRecord{LogRecord::Kind::kEndOfPartition, fetcher.offset});
