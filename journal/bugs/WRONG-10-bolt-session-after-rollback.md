@@ -32,10 +32,17 @@ HTTP requests are unaffected.
 | Every Bolt transaction reads the newest epoch in a stall | Gateways notice a stall at different times, and all default reads would change |
 | Announce before the rows are sent | It would also cover a gateway's crash, but each bounded transaction in a stall would wait for all gateways, and committed ones would move all default reads |
 
+A model tester of Bolt sessions found two faults in the first form of this fix, which no release had:
+
+| Fault | Fix |
+| --- | --- |
+| Replicas that were cut off only from the sequencers counted as down, so one client's rollback failed all default reads of their partition | A replica counts as down only if it has also closed its connection to this gateway. One that falls silent counts as running, and the second case below applies. |
+| `ROLLBACK` waited without end for a gateway that had started without a link to the sequencers, and so did not know the cluster version | A gateway that has received the field also sends it. The wait ends after 2 s in any case. |
+
 **Cost.** In a stall, such a rollback takes a round trip to every gateway, and up to 2 s if one has just fallen silent. Other clients' default Bolt transactions then have `closed: false`.
 `ReadinessAnnouncement` has a new field from cluster version 5 on; below that, the epoch binds only the gateway's own connections.
 
-**Tests.** `tests/clients/test_bolt_sessions.py` and `UncommittedEpochTest`.
+**Tests.** `tests/clients/test_bolt_sessions.py`, `test_bolt_cut_links.py` and `UncommittedEpochTest`.
 
 ## What no gateway can fix
 

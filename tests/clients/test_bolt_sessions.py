@@ -14,17 +14,17 @@ from harness.cluster import Cluster
 # epochs of a transaction that ends with the given statement, and of the next transaction.
 SCRIPT = """
 const neo4j = require("neo4j-driver");
-const [ending, metadata, token, ...urls] = process.argv.slice(1);
+const [ending, metadata, token, nextQuery, ...urls] = process.argv.slice(1);
 const [first, second] = urls.map((url) => neo4j.driver(url, neo4j.auth.bearer(token)));
-const printEpoch = async (runner) =>
-  console.log(`${(await runner.run("RETURN epochgraph.epoch()")).records[0].get(0)}`);
+const printEpoch = async (runner, query = "RETURN epochgraph.epoch()") =>
+  console.log(`${(await runner.run(query)).records[0].get(0)}`);
 (async () => {
   const session = first.session();
   const transaction = session.beginTransaction({ metadata: JSON.parse(metadata) });
   await printEpoch(transaction);
   await (ending === "rollback" ? transaction.rollback() : transaction.run(ending).catch(() => {}));
   await session.close();
-  await printEpoch(second.session({ bookmarks: session.lastBookmarks() }));
+  await printEpoch(second.session({ bookmarks: session.lastBookmarks() }), nextQuery || undefined);
   process.exit();
 })();
 """
@@ -35,9 +35,9 @@ def list_urls(cluster: Cluster) -> list[str]:
 
 
 def read_session_epochs(
-    urls: list[str], ending: str, metadata: str = "{}", token: str = ""
+    urls: list[str], ending: str, metadata: str = "{}", token: str = "", next_query: str = ""
 ) -> list[int]:
-    command = ["node", "-e", SCRIPT, ending, metadata, token, *urls]
+    command = ["node", "-e", SCRIPT, ending, metadata, token, next_query, *urls]
     return list(map(int, subprocess.check_output(command, cwd=DIRECTORY, timeout=60).split()))
 
 

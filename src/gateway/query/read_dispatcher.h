@@ -71,10 +71,9 @@ class ReadDispatcher {
                                    const LocalPayloadHandler* local_handler = nullptr);
   // Does nothing if the read has ended.
   void cancel_read(std::uint64_t read_id);
-  // Whether the sequencers report that all replicas of `partition` are down.
-  bool is_partition_down(PartitionId partition) const {
-    return down_partitions_.contains(partition);
-  }
+  // Whether the sequencers report that all replicas of `partition` are down, and each has closed
+  // its connection since its last reply. Otherwise it may be cut off only from the sequencers.
+  bool is_partition_down(PartitionId partition) const;
   // The read's partition, if it is outstanding and no replica answers.
   std::optional<PartitionId> find_stalled_partition(std::uint64_t read_id) const;
 

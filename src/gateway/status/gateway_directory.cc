@@ -25,7 +25,10 @@ GatewayDirectory::GatewayDirectory(const ServerContext& context, ClusterFollower
         const Epoch epoch =
             announcement.uncommitted_epoch.value.value_or(announcement.closed_epoch);
         peers_[sender] = {announcement.is_ready, context_.loop.get_time(), epoch};
-        if (announcement.uncommitted_epoch.value) raise_uncommitted_epoch(epoch);
+        if (announcement.uncommitted_epoch.value) {
+          has_received_epoch_ = true;
+          raise_uncommitted_epoch(epoch);
+        }
         follower.record_closed_epoch(announcement.closed_epoch);
         if (announcement.needs_reply) send_announcement(sender, is_ready_(), false);
         complete_waiters();
@@ -43,7 +46,8 @@ void GatewayDirectory::announce_uncommitted_epoch(Epoch epoch, Task callback) {
   for (const auto& [id, peer] : peers_) {
     if (peer.known_epoch < epoch) send_announcement(id, is_ready_(), true);
   }
-  waiters_.push_back({epoch, std::move(callback)});
+  waiters_.push_back(
+      {epoch, context_.loop.get_time() + kAnnouncementLifetime, std::move(callback)});
   complete_waiters();
 }
 
@@ -52,7 +56,7 @@ void GatewayDirectory::raise_uncommitted_epoch(Epoch epoch) {
 }
 
 bool GatewayDirectory::can_announce_uncommitted_epoch() const {
-  return follower_.get_cluster_version() >= kFifthClusterVersion;
+  return has_received_epoch_ || follower_.get_cluster_version() >= kFifthClusterVersion;
 }
 
 void GatewayDirectory::complete_waiters() {
@@ -60,8 +64,11 @@ void GatewayDirectory::complete_waiters() {
   Epoch confirmed_epoch = uncommitted_epoch_;
   for (const auto& [id, is_ready] : list_running_peers())
     confirmed_epoch = std::min(confirmed_epoch, peers_.at(id).known_epoch);
-  for (Waiter& waiter : std::exchange(waiters_, {}))
-    waiter.epoch <= confirmed_epoch ? waiter.callback() : waiters_.push_back(std::move(waiter));
+  const MonotonicTime now = context_.loop.get_time();
+  for (Waiter& waiter : std::exchange(waiters_, {})) {
+    const bool is_complete = waiter.epoch <= confirmed_epoch || now >= waiter.deadline;
+    is_complete ? waiter.callback() : waiters_.push_back(std::move(waiter));
+  }
 }
 
 void GatewayDirectory::send_announcement(ServerId peer, bool is_ready, bool needs_reply) const {

@@ -31,7 +31,8 @@ class GatewayDirectory {
                    absl::AnyInvocable<bool() const> is_ready);
 
   // Raises `uncommitted_epoch`, the newest unclosed epoch that a Bolt client has read without
-  // getting a bookmark, on all gateways. Calls `callback` once every running one has confirmed it.
+  // getting a bookmark, on all gateways. Calls `callback` once every running one has confirmed it,
+  // or after 2 s, since a gateway that is heard may not hear this one.
   void announce_uncommitted_epoch(Epoch epoch, Task callback);
 
   BoltRoutes list_bolt_routes() const;
@@ -47,6 +48,7 @@ class GatewayDirectory {
   };
   struct Waiter {
     Epoch epoch;
+    MonotonicTime deadline;
     Task callback;
   };
 
@@ -65,6 +67,7 @@ class GatewayDirectory {
   absl::AnyInvocable<bool() const> is_ready_;
   std::vector<Waiter> waiters_;
   std::map<ServerId, Peer> peers_;
+  bool has_received_epoch_ = false;  // Proves cluster version 5 to a gateway without a catalog.
   bool was_ready_ = false;
   MonotonicTime next_announcement_time_;
 };
