@@ -294,6 +294,7 @@ One entry for each bug: who found it, its cause, the fix and its test. The READM
 - [LOSS-99: a running source reads on in a replaced log](bugs/LOSS-99-replaced-log-with-same-leader-epoch.md)
 - [LOSS-101: a topic's timestamps were cut to milliseconds before they became ids](bugs/LOSS-101-topic-timestamp-ids.md)
 - [LOSS-110: Debezium's placeholder in a flattened record overwrote a stored value](bugs/LOSS-110-placeholder-in-flattened-record.md)
+- [LOSS-111: a start at explicit offsets passed an expired tombstone](bugs/LOSS-111-expired-tombstone-after-start-offsets.md)
 - [WRONG-1: a deposed Kafka leader made stale data look fresh](bugs/WRONG-1-deposed-kafka-leader.md)
 - [WRONG-2: a gateway whose clocks stood still served old data as fresh](bugs/WRONG-2-frozen-gateway.md)
 - [WRONG-3: deleted nodes returned after a halt or an added partition](bugs/WRONG-3-node-deletes-after-halt.md)
@@ -409,9 +410,17 @@ One entry for each bug: who found it, its cause, the fix and its test. The READM
 - [WRONG-110: `backup recover` forgot the epochs that an earlier restore had lost](bugs/WRONG-110-recovery-forgets-epoch-gaps.md)
 - [WRONG-111: a repeated `import` called rows loaded that a suppression had discarded](bugs/WRONG-111-import-after-a-suppression.md)
 - [WRONG-112: Debezium's placeholder was dropped from other topics](bugs/WRONG-112-placeholder-in-plain-topic.md)
+- [WRONG-113: `--new-rows` also chose exact ids](bugs/WRONG-113-two-meanings-of-new-rows.md)
+- [WRONG-114: one decimal id was two nodes in Parquet and CSV](bugs/WRONG-114-decimal-id-in-two-formats.md)
+- [WRONG-115: a summed file without a record added again](bugs/WRONG-115-sum-without-a-record.md)
+- [WRONG-116: a key column's recorded type was lost](bugs/WRONG-116-lost-key-type.md)
+- [WRONG-117: the copy of an export added a file to a sum again](bugs/WRONG-117-sum-in-a-copy.md)
+- [WRONG-118: a bulk `import --from` gave an unset `ttl` property a version](bugs/WRONG-118-ttl-version-in-a-bulk-import.md)
+- [WRONG-119: edges of 0.3.0 double if a key column becomes a property before its type is recorded](bugs/WRONG-119-key-type-of-the-last-release.md)
 - [WRONG-130: a nested Protobuf message of the Python serializer was decoded as its sibling](bugs/WRONG-130-protobuf-indexes-of-python.md)
 - [WRONG-131: a whole decimal from 2^53 on got integer arithmetic](bugs/WRONG-131-large-decimal-arithmetic.md)
 - [WRONG-132: the length of Avro's root "bytes" became part of the value](bugs/WRONG-132-avro-bytes-with-a-length.md)
+- [WRONG-140: the guard of stored queries missed reads whose label it could not infer](bugs/WRONG-140-stored-query-loses-a-property.md)
 - [WRONG-150: a new leader forgot a gap of over 6.5 hours beside one slow clock and one stopped sequencer](bugs/WRONG-150-new-leader-forgets-a-long-gap.md)
 - [CRASH-1: node deletes aborted every server, and again at each restart](bugs/CRASH-1-node-deletes-exhaust-memory.md)
 - [CRASH-2: deleting a hub while memory was short aborted all replicas](bugs/CRASH-2-hub-delete-exhausts-memory.md)
@@ -529,8 +538,10 @@ One entry for each bug: who found it, its cause, the fix and its test. The READM
 - [CRASH-112: a gateway grows until it aborts while a partition lacks its majority](bugs/CRASH-112-timeline-grows-in-a-stall.md)
 - [CRASH-113: a starved host keeps its clients, and can get the leadership](bugs/CRASH-113-starved-host-keeps-its-work.md)
 - [CRASH-114: long scans of a hub time out beside idle cores](bugs/CRASH-114-long-scans-beside-idle-cores.md)
+- [CRASH-115: a bulk load that 0.3.0 began could not be resumed](bugs/CRASH-115-bulk-load-of-the-last-release.md)
 - [CRASH-120: one small transaction makes a caught-up source stale](bugs/CRASH-120-transaction-rereads-messages.md)
 - [CRASH-130: a compacted source halted after the upgrade from 0.3.0](bugs/CRASH-130-compacted-source-halts-after-upgrade.md)
+- [CRASH-140: a hub with one frequent neighbor aborted its node at a restart](bugs/CRASH-140-hub-with-a-frequent-neighbor.md)
 - [SEC-1: input after a TLS `close_notify` was buffered without a limit](bugs/SEC-1-input-after-close-notify.md)
 - [SEC-2: request headers alone made a gateway allocate gigabytes](bugs/SEC-2-declared-body-size.md)
 - [SEC-3: clients without a token blocked other clients](bugs/SEC-3-clients-without-a-token.md)
@@ -697,6 +708,8 @@ One entry for each bug: who found it, its cause, the fix and its test. The READM
 - [PROMISE-152: without a leader, one invalid query failed its whole request](bugs/PROMISE-152-invalid-query-without-a-leader.md)
 - [PROMISE-153: a storage node dropped backup leases beyond 64](bugs/PROMISE-153-dropped-backup-leases.md)
 - [PROMISE-154: the largest accepted schema could not be backed up](bugs/PROMISE-154-largest-schema.md)
+- [PROMISE-155: commands that 0.3.0 ran were refused](bugs/PROMISE-155-refused-commands-of-the-last-release.md)
+- [PROMISE-170: `import --from` refused a valid export](bugs/PROMISE-170-export-without-ttl-and-order.md)
 - [R1: `backup recover` accepted a majority of old disks](bugs/R1-recovery-from-old-disks.md)
 - [R2: a small step of most clocks removed edges early](bugs/R2-small-clock-step-removes-edges.md)
 - [R5: a data row was skipped as a title](bugs/R5-title-that-is-a-row.md)
