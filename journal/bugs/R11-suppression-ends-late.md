@@ -18,3 +18,4 @@ If the gap ends by a correction or is adopted, the next confirmed gap still post
 **Cost.** One more write for each such deadline, all in the epoch of the confirmation.
 
 **Tests.** `LaterGapDoesNotPostponeASuppression` and `GapThatDisappearsAndReturnsShortensNoSuppression`. The first fix's variant of the former, with a correction, asserted the unsafe behavior; a second confirmed gap replaces it.
+`tests/known_bugs/test_clock_gaps.py` has an expected failure for each remaining case: a gap that grows, and a confirmed gap after a correction. No fix of the latter was tried after the first one.

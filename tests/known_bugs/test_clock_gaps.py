@@ -9,6 +9,7 @@ from cluster.test_clock import HOUR_S, get_time_ms, reboot_sequencers
 from harness.client import wait_until
 from harness.cluster import Cluster
 from harness.events import delete_node, upsert_edge, upsert_node
+from harness.markers import BugIsPresent, expect_bug
 from harness.model import format_timestamp
 
 EDGE_TYPE = {
@@ -53,3 +54,36 @@ def test_growth_of_a_gap_does_not_postpone_a_suppression(
     confirmation = {"time": format_timestamp(get_time_ms(4 * HOUR_S))}
     client.send_request("POST", "/v1/clock", confirmation).get_success_body()
     assert client.append_events([upsert_node(("A", 1))])["suppressed_count"] == 0
+
+
+@expect_bug("R11")
+def test_gap_after_a_correction_does_not_postpone_a_suppression(
+    start_cluster: Callable[..., Cluster], tmp_path: Path
+) -> None:
+    cluster = start_cluster(partitions=1, replicas=1)
+    client = cluster.create_client()
+    client.put_schema(SCHEMA)
+    clocks = reboot_sequencers(cluster, tmp_path, 2 * HOUR_S)
+    cluster.wait_until_healthy()
+    client.append_events([{**delete_node(("A", 1)), "suppress_for": "PT1H"}])
+
+    def wait_for_clock_offset(offset_s: int, is_confirmed: bool) -> None:
+        def has_expected_time() -> bool:
+            reply = client.post_query("RETURN timestamp()")
+            return (
+                reply.status == 200
+                and ("unconfirmed_time" not in reply.body) == is_confirmed
+                and abs(reply.body["rows"][0][0] - get_time_ms(offset_s)) < 60_000
+            )
+
+        wait_until(has_expected_time, f"time at the offset {offset_s} s")
+
+    clocks.set_offset("host", 0)
+    wait_for_clock_offset(0, is_confirmed=True)
+    clocks.set_offset("host", 4 * HOUR_S)
+    wait_for_clock_offset(4 * HOUR_S, is_confirmed=False)
+    confirmation = {"time": format_timestamp(get_time_ms(4 * HOUR_S))}
+    client.send_request("POST", "/v1/clock", confirmation).get_success_body()
+    wait_for_clock_offset(4 * HOUR_S, is_confirmed=True)
+    if client.append_events([upsert_node(("A", 1))])["suppressed_count"] > 0:
+        raise BugIsPresent("a suppress_for of 1 hour is in effect after 4 hours")

@@ -8,9 +8,14 @@ from typing import Callable
 import pytest
 
 from clients.test_bolt_sessions import read_session_epochs
-from harness.client import wait_until
+from harness.client import Client, wait_until
 from harness.markers import BugIsPresent, expect_bug
 from harness.namespace_cluster import NamespaceCluster, can_create_namespaces
+
+
+def list_tls_urls(gateways: list[dict]) -> list[str]:
+    addresses = [node["http"].split(":") for node in gateways]
+    return [f"bolt+ssc://{host}:{int(port) + 1}" for host, port in addresses]
 
 
 @expect_bug("WRONG-11")
@@ -46,13 +51,41 @@ def test_transaction_after_a_rollback_on_a_disconnected_gateway(tmp_path: Path) 
     with contextlib.ExitStack() as stack:
         cluster = NamespaceCluster(tmp_path, stack)
         gateways, client = cluster.get_nodes("gateway")[:2], cluster.create_client(1)
-        addresses = [node["http"].split(":") for node in gateways]
-        urls = [f"bolt+ssc://{host}:{int(port) + 1}" for host, port in addresses]
+        urls = list_tls_urls(gateways)
         client.fetch_rows("RETURN 1")
         with cluster.disconnect_nodes([gateways[1]["id"]]):
             wait_until(lambda: client.send_request("GET", "/readyz").status != 200, "unreadiness")
             cluster.create_client(0).append_events([{"op": "noop"}])
             token = (tmp_path / "config/clients/read.token").read_text().strip()
             first_epoch, next_epoch = read_session_epochs(urls, "rollback", token=token)
+    if next_epoch < first_epoch:
+        raise BugIsPresent(f"epoch {next_epoch} was read after epoch {first_epoch}")
+
+
+@pytest.mark.skipif(not can_create_namespaces(), reason="network namespaces need root")
+@expect_bug("WRONG-151")
+def test_transaction_after_a_rollback_with_a_cut_link_between_gateways(tmp_path: Path) -> None:
+    with contextlib.ExitStack() as stack:
+        cluster = NamespaceCluster(tmp_path, stack, {"worker_threads": 2})
+        gateways = cluster.get_nodes("gateway")
+        clients = [cluster.create_client(index) for index in range(len(gateways))]
+        token = (tmp_path / "config/clients/read.token").read_text().strip()
+        first_host = gateways[0]["host"]
+        rules = f"""table ip cut {{
+            chain input {{ type filter hook input priority 0; ip saddr {first_host} drop; }}
+        }}"""
+        stack.enter_context(cluster.filter_packets([gateways[1]], rules))
+        stack.enter_context(
+            cluster.disconnect_nodes([node["id"] for node in cluster.get_nodes("storage")])
+        )
+
+        def is_stalled(client: Client) -> bool:
+            reply = client.post_query("RETURN 1", max_staleness_ms=0)
+            return reply.status == 200 and not reply.body["closed"]
+
+        wait_until(lambda: all(map(is_stalled, clients)), "stall on both gateways")
+        first_epoch, next_epoch = read_session_epochs(
+            list_tls_urls(gateways), "rollback", '{"max_staleness_ms": 0}', token
+        )
     if next_epoch < first_epoch:
         raise BugIsPresent(f"epoch {next_epoch} was read after epoch {first_epoch}")
