@@ -8,6 +8,6 @@
 
 **Options.** Trimming text would merge the versions `1.1` and `1.10`. Keeping the scale whenever a text is padded would split `4711.100000000` from `4711.10` without an error.
 
-**Cost.** Such files need the option once. Shards are not compared with each other.
+**Cost.** Such files need the option once. Shards are not compared with each other; see [WRONG-162](WRONG-162-unseen-decimal-ids.md).
 
 **Test.** `test_decimal_id_is_one_node_in_parquet_and_csv` in `tests/peers/warehouse/test_parquet_conventions.py`.

@@ -33,7 +33,7 @@ While one exists, a summed file without a record needs `--run` ([WRONG-115](../b
 The fingerprints of 0.3.0 are the only evidence, so the import computes those that it could have made:
 
 - of each summed file alone, and of each prefix of the files;
-- with its text for Parquet decimals and timestamps. If that matches no run, the user must choose between `--legacy-ids` and `--exact-ids`, once for each label or edge type;
+- with its text for Parquet decimals and timestamps. If that matches no run, the user must choose between `--legacy-ids` and `--exact-ids`, once for each label or edge type. The same choice is required [beside streams and shards](../bugs/WRONG-162-unseen-decimal-ids.md);
 - under the schemas before a key column was added or dropped, while that column has no record.
 
 With the release binary, a cluster was loaded, a key column was added to one type and dropped from another, and the new build repeated each command twice: no count or sum changed.

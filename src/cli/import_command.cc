@@ -169,6 +169,8 @@ std::optional<ImportResult> import_through_log(const ImportOptions& options,
                  ImportRecords::format_sum_records(identity, recorded_files, choice)});
   if (std::ranges::any_of(runs, may_be_legacy_import))
     write_records(options, streams, {{ImportRecords::format_completion_record(identity)}});
+  if (const std::optional<std::string>& fingerprint = import.get_legacy_fingerprint())
+    write_records(options, streams, {{ImportRecords::format_completion_record({*fingerprint})}});
   const bool is_loaded_by_shard = is_shard_record(choice.stream);
   const std::uint64_t accepted_seq =
       is_loaded_by_shard ? identity.row_count : streams.get_accepted_seq(choice.stream);
@@ -228,6 +230,7 @@ void import_files(const ImportOptions& options) {
 
   if (import.has_changed_value())
     import.match_legacy_run(fetch_loaded_streams(load_options, options.is_sharded(), client));
+  if (options.shard.count > 1) import.require_id_choice_for_shards();
   BulkImport bulk_import(load_options, options.is_sharded(), import.get_files(),
                          import.get_identity(), client);
   const std::optional<ImportResult> result =

@@ -1,5 +1,6 @@
 """The changelog's upgrade steps for imports and exports. steps.py describes the form."""
 
+import gzip
 import json
 import subprocess
 from concurrent.futures import ThreadPoolExecutor
@@ -60,6 +61,44 @@ def step_parquet_decimal_ids(upgrade: Upgrade) -> Iterator[None]:
     assert rows == [["1.5"], ["2.5"]]
 
 
+def write_decimals(upgrade: Upgrade, name: str, columns: dict[str, str]) -> Path:
+    """Writes one row."""
+    arrays = (
+        f"key: pa.array([Decimal(text)], pa.decimal128(9, 2)) for key, text in {columns}.items()"
+    )
+    return write_parquet(upgrade, name, f"pa.table({{{arrays}}})")
+
+
+def step_choice_of_parquet_ids(upgrade: Upgrade) -> Iterator[None]:
+    def list_arguments(label: str, text: str) -> list[str]:
+        path = write_decimals(upgrade, "choice.parquet", {"id": text})
+        return ["import", "--force", "--nodes", f"{label}={path}"]
+
+    def fetch_ids(label: str) -> list[list]:
+        return upgrade.client.fetch_rows(f"MATCH (n:{label}) RETURN n.id ORDER BY n.id")
+
+    link = {"endpoints": [["Mistaken", "Mistaken"]], "id": "int"}
+    upgrade.extend_schema(Detected={"id": "string"}, Mistaken={"id": "string"}, LINKED=link)
+    upgrade.run_command(*list_arguments("Detected", "10.50"))
+    upgrade.run_command(*list_arguments("Mistaken", "20.50"))
+    yield
+    upgrade.run_command(*list_arguments("Detected", "10.50"))
+    upgrade.run_command(*list_arguments("Detected", "11.50"))
+    assert fetch_ids("Detected") == [["10.50"], ["11.50"]]
+
+    columns = {"from": "20.50", "to": "20.50", "reference": "7"}
+    edges = f"LINKED:Mistaken:Mistaken={write_decimals(upgrade, 'linked.parquet', columns)}"
+    upgrade.assert_command_fails(
+        '"LINKED" and "Mistaken"', "import", "--force", "--edges", edges, "--id-from", "reference"
+    )
+
+    upgrade.run_command(*list_arguments("Mistaken", "21.50"), "--exact-ids")
+    arguments = list_arguments("Mistaken", "20.50")
+    upgrade.assert_command_fails("pass --legacy-ids", *arguments)
+    upgrade.run_command(*arguments, "--legacy-ids")
+    assert fetch_ids("Mistaken") == [["20.50"], ["21.5"]]
+
+
 def step_identical_command_keeps_its_ids(upgrade: Upgrade) -> Iterator[None]:
     add_edge_type(upgrade, "REPEATED", memo="string")
     columns = "'from': [1], 'to': [2], 'key': pa.array([Decimal('1.50')], pa.decimal128(9, 2)), "
@@ -118,14 +157,19 @@ def step_summed_file(upgrade: Upgrade) -> Iterator[None]:
 
     upgrade.extend_schema(Summed=SUMMED_LABEL)
     upgrade.run_command("import", "--force", *write_day(1))
+    upgrade.run_command("import", "--force", *write_day(64))
     upgrade.run_command("import", "--force", *write_day(8), *write_day(16), *write_day(32))
     yield
     upgrade.run_command("import", "--force", *write_day(1))
+    compressed_path = upgrade.cluster.directory.parent / "64.csv.gz"
+    compressed_path.write_bytes(gzip.compress(b"id,total\n1,64\n"))
+    upgrade.run_command("import", "--force", "--nodes", f"Summed={compressed_path}")
+    upgrade.assert_command_fails("--run 2", "import", "--force", *write_day(64), *write_day(4))
     upgrade.assert_command_fails("--run 1", "import", "--force", *write_day(16), *write_day(32))
     upgrade.run_command("import", "--force", *write_day(2), "--run", 1)
-    upgrade.assert_command_fails("--run", "import", "--force", *write_day(2), *write_day(4))
+    upgrade.assert_command_fails("--run 2", "import", "--force", *write_day(2), *write_day(4))
     upgrade.run_command("import", "--force", *write_day(4), "--run", 1)
-    assert upgrade.client.fetch_rows("MATCH (s:Summed) RETURN s.total") == [[63]]
+    assert upgrade.client.fetch_rows("MATCH (s:Summed) RETURN s.total") == [[127]]
 
 
 def step_entry_with_an_underscore(upgrade: Upgrade) -> Iterator[None]:
@@ -165,6 +209,26 @@ def step_padded_title(upgrade: Upgrade) -> Iterator[None]:
 
 def test_import_steps(start_cluster: Callable[..., Cluster]) -> None:
     run_upgrade(start_cluster, list_steps(globals()), **SMALL_LAYOUT)
+
+
+def test_repeat_with_corrected_values_records_its_run(
+    start_cluster: Callable[..., Cluster],
+) -> None:
+    """It has its own cluster, because any other run of 0.3.0 would require --run."""
+
+    def run_step(upgrade: Upgrade) -> Iterator[None]:
+        upgrade.extend_schema(Noted={"id": "int", "props": {"memo": "string"}}, Summed=SUMMED_LABEL)
+        memos = "pa.array([1_799_227_800_123_456], pa.timestamp('us', 'UTC'))"
+        path = write_parquet(upgrade, "noted.parquet", f"pa.table({{'id': [1], 'memo': {memos}}})")
+        upgrade.run_command("import", "--force", "--nodes", f"Noted={path}")
+        yield
+        upgrade.run_command("import", "--force", "--nodes", f"Noted={path}")
+        path = upgrade.write_file("summed.csv", "id,total\n1,5\n")
+        upgrade.run_command("import", "--force", "--nodes", f"Summed={path}")
+        rows = upgrade.client.fetch_rows("MATCH (n:Noted), (s:Summed) RETURN n.memo, s.total")
+        assert rows == [["2027-01-06T09:30:00.123456Z", 5]]
+
+    run_upgrade(start_cluster, [run_step], **SMALL_LAYOUT)
 
 
 def test_unfinished_bulk_load_is_aborted_first(start_cluster: Callable[..., Cluster]) -> None:

@@ -50,13 +50,15 @@ inline std::string format_json(const Value& value) {
 }
 
 // Returns JSON.
-inline Result<std::string> decode_generated_message(const GeneratedMessage& message) {
+inline Result<std::string> decode_generated_message(const GeneratedMessage& message,
+                                                    const ValueRules& rules = {
+                                                        .has_bytes_length = false,
+                                                        .counts_map_entries = false}) {
   discard_decimals();
   return catch_error([&] {
     return format_json(
         create_schema_decoder({message.type, {{"", message.schema_text}}})
-            ->decode_message(message.payload, MessageProjection::get_whole(),
-                             {.has_bytes_length = false, .counts_map_entries = false}));
+            ->decode_message(message.payload, MessageProjection::get_whole(), rules));
   });
 }
 

@@ -1,3 +1,4 @@
+#include <gmock/gmock.h>
 #include <gtest/gtest.h>
 
 #include <random>
@@ -19,6 +20,13 @@ void compare_with_library() {
     const Result<std::string> json = decode_generated_message(message);
     ASSERT_EQ(json ? *json : json.get_error().message, format_json(message.expected_value))
         << message.schema_text;
+    // Without rules, a message has the same value, or is refused as ambiguous.
+    if (const Result<std::string> default_json = decode_generated_message(message, {})) {
+      ASSERT_EQ(*default_json, *json) << message.schema_text;
+    } else {
+      ASSERT_THAT(default_json.get_error().message,
+                  testing::ContainsRegex("valid with and without a length|indexes are ambiguous"));
+    }
     payload_bytes += message.payload.size();
   }
   EXPECT_GT(payload_bytes, 20'000);

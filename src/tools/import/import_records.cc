@@ -326,13 +326,14 @@ std::vector<ImportRecords::SumRecord> ImportRecords::list_loads(
         loads.push_back({entry->second.stream, entry->second.number, &summary});
     }
   }
-  // A run without records may have loaded one of the files, or the first ones.
+  // A -v2 run may have loaded one of the files, or the first ones. Its records may be those of a
+  // repeat with other bytes, such as a compressed copy.
   const FileSummary* summed_file = nullptr;
   const auto add_runs = [&](const std::string& fingerprint) {
     std::uint64_t number = 0;
     for (const std::string& stream : streams_.list_run_streams(fingerprint)) {
       ++number;
-      if (lacks_records(stream, streams_)) loads.push_back({stream, number, summed_file});
+      if (may_be_legacy_import(stream)) loads.push_back({stream, number, summed_file});
     }
   };
   for (const RecordedFile& file : files) {

@@ -1,6 +1,10 @@
 #include "tools/import/validated_import.h"
 
+#include <fmt/ranges.h>
+
 #include <algorithm>
+
+#include "base/text.h"
 
 namespace epochgraph {
 namespace {
@@ -35,6 +39,12 @@ std::vector<Schema> list_earlier_schemas(const Schema& schema, const FileSummary
     }
   }
   return schemas;
+}
+
+// `index` is that of FileSummary::id_columns.
+const std::string& get_id_owner(const ImportSource& source, std::size_t index) {
+  if (!source.is_edge_file() || index > 1) return source.name;
+  return index == 0 ? source.from_label : source.to_label;
 }
 
 }  // namespace
@@ -92,8 +102,39 @@ void ValidatedImport::match_earlier_ids(const ImportStreams& streams, const Impo
     }
   }
   // The corrected values would be another run, which adds to the sum again.
-  if (get_files().find_summed_property()) match_legacy_run(streams);
+  if (get_files().find_summed_property()) {
+    match_legacy_run(streams);
+  } else if (records.get_unrecorded_run() && has_changed_value() &&
+             !has_run(streams, get_files())) {
+    CsvOptions legacy_options = reading_->options;
+    legacy_options.has_legacy_values = true;
+    if (const auto legacy = find_loaded_reading(streams, reading_->schema, legacy_options))
+      legacy_fingerprint_ = legacy->files.compute_fingerprint();
+  }
   if (!reading_->options.has_legacy_ids.has_value()) match_id_formats(streams, records);
+  if (legacy_fingerprint_ && !has_new_ids) {
+    refuse_id_format(kExactIds,
+                     "an earlier import of this file made other ids than --exact-ids, which this "
+                     "command or an earlier one chose, so its rows would be stored twice; pass "
+                     "--legacy-ids. To replace the cluster's choice, delete the rows with exact "
+                     "ids and add --new-ids");
+  }
+}
+
+void ValidatedImport::require_id_choice_for_shards() const {
+  if (reading_->options.has_legacy_ids.has_value()) return;
+  refuse_id_format(kTrimmedDecimalIds,
+                   "another shard may spell a decimal id of this column as 12.50 or as 12.5; pass "
+                   "--legacy-ids to all shards for the first, or --exact-ids for the second");
+}
+
+void ValidatedImport::refuse_id_format(IdFormat format, std::string_view message) const {
+  for (const FileSummary& file : get_files().summarize_files()) {
+    for (const IdColumn& column : file.id_columns) {
+      if ((column.formats & format) != 0)
+        file.header->throw_at(0, column.column_index, std::string(message));
+    }
+  }
 }
 
 std::unique_ptr<ValidatedImport::Reading> ValidatedImport::find_loaded_reading(
@@ -129,31 +170,32 @@ void ValidatedImport::recover_key_types(const ImportStreams& streams, CsvOptions
 
 void ValidatedImport::match_id_formats(const ImportStreams& streams, const ImportRecords& records) {
   CsvOptions options = reading_->options;
-  Status choice_status;
-  std::set<std::uint64_t> unknown_owners;
-  const bool is_ambiguous = records.get_unrecorded_run() && !has_run(streams, get_files());
+  std::set<std::string> ambiguous_owners;
+  // The ids that these writers stored have no record.
+  const bool has_unrecorded_run = records.get_unrecorded_run() && !has_run(streams, get_files());
+  const bool has_live_stream = !std::ranges::all_of(
+      streams.get_accepted_seqs(), [](const auto& entry) { return is_import_stream(entry.first); });
   for (const FileSummary& file : get_files().summarize_files()) {
-    for (const IdColumn& column : file.id_columns) {
+    for (std::size_t index = 0; index < file.id_columns.size(); ++index) {
+      const IdColumn& column = file.id_columns[index];
       if ((column.formats & kExactIds) == 0) continue;
       const std::uint8_t formats = records.get_id_formats(column) & kChosenIdFormats;
-      if (formats == kLegacyIds) options.legacy_id_owners.insert(column.owner_hash);
-      if (formats != 0 || !is_ambiguous) continue;
-      unknown_owners.insert(column.owner_hash);
-      choice_status = catch_error([&] {
-        file.header->throw_at(
-            0, column.column_index,
-            "version 0.3.0 may have imported into this graph, and made other ids of these "
-            "decimals or timestamps; pass --legacy-ids to match what it stored, or --exact-ids "
-            "if it stored no such id of this label or edge type. The cluster keeps the choice");
-      });
+      if (formats == kLegacyIds || (formats == 0 && legacy_fingerprint_)) {
+        options.legacy_id_owners.insert(column.owner_hash);
+      } else if (formats == 0 &&
+                 (has_unrecorded_run ||
+                  (has_live_stream && (column.formats & kTrimmedDecimalIds) != 0))) {
+        ambiguous_owners.insert(quote_text(get_id_owner(file.header->get_source(), index)));
+      }
     }
   }
-  if (!choice_status) {
-    CsvOptions legacy_options = options;
-    legacy_options.has_legacy_values = true;
-    if (!find_loaded_reading(streams, reading_->schema, std::move(legacy_options)))
-      get_or_throw(choice_status);
-    options.legacy_id_owners.merge(unknown_owners);
+  if (!ambiguous_owners.empty()) {
+    throw_error(ErrorCode::kInvalidRequest,
+                "Parquet decimals or timestamps make the ids of {}, and version 0.3.0 or a stream "
+                "may have stored such ids in another spelling. Pass --legacy-ids if any of these "
+                "has ids such as 12.50 or ids that 0.3.0 made of such values, and otherwise "
+                "--exact-ids. The option applies to all of them, and the cluster keeps the choice",
+                fmt::format("{}", fmt::join(ambiguous_owners, " and ")));
   }
   if (!options.legacy_id_owners.empty())
     reading_ = std::make_unique<Reading>(*this, reading_->schema, std::move(options));

@@ -24,6 +24,10 @@ class ValidatedImport {
   // recorded type keeps its own.
   void match_earlier_ids(const ImportStreams& streams, const ImportRecords& records,
                          bool has_new_ids);
+  // Set by match_earlier_ids if the files have a run only with the values of release 0.3.0.
+  const std::optional<std::string>& get_legacy_fingerprint() const { return legacy_fingerprint_; }
+  // Fails if a decimal id loses zeros without --exact-ids, because shards are not compared.
+  void require_id_choice_for_shards() const;
   // Changes the events, but not the identity, which a bulk load and release 0.3.0 share.
   void keep_stored_ttl() {
     reading_->options.keeps_stored_ttl = reading_->options.omits_null_properties;
@@ -44,10 +48,13 @@ class ValidatedImport {
   // Sets the key types under which release 0.3.0, which recorded none, has loaded the files.
   void recover_key_types(const ImportStreams& streams, CsvOptions& options) const;
   void match_id_formats(const ImportStreams& streams, const ImportRecords& records);
+  // Fails at the first id column that has `format`.
+  void refuse_id_format(IdFormat format, std::string_view message) const;
 
   const std::vector<ImportSource> sources_;
   const std::size_t thread_count_;
   std::unique_ptr<Reading> reading_;
+  std::optional<std::string> legacy_fingerprint_;
 };
 
 }  // namespace epochgraph

@@ -225,14 +225,17 @@ def test_wait_for_a_missing_shard_times_out_and_names_it(start_cluster, tmp_path
 
 
 def test_key_of_two_shards_fails_the_load(start_cluster, tmp_path):
-    cluster = start_empty_cluster(start_cluster)
+    cluster = start_cluster(partitions=2, replicas=1)
+    properties = {"props": {"amount": "float", "total": "int"}, "merge": {"total": "sum"}}
+    edge_types = {"SENT": SCHEMA["edges"]["SENT"] | properties}
+    cluster.create_client().put_schema(SCHEMA | {"edges": edge_types})
 
-    def run_shards(amounts: list[int]) -> list[str]:
+    def run_shards(column: str, amounts: list[int]) -> list[str]:
         """Returns the standard error of each shard that fails."""
         processes = []
         for index, amount in enumerate(amounts):
             path = tmp_path / f"{index}.csv"
-            path.write_text(f"from,to,reference,amount\na,b,x,{amount}\nb,a,r{index},1\n")
+            path.write_text(f"from,to,reference,{column}\na,b,x,{amount}\nb,a,r{index},1\n")
             options = ["--edges", f"SENT:Account:Account={path}", "--id-from", "reference"]
             options += ["--shard-count", 2, "--shard-index", index, "--url", cluster.get_url()]
             processes.append(executor.submit(run_command, "import", *options, check=False))
@@ -240,11 +243,12 @@ def test_key_of_two_shards_fails_the_load(start_cluster, tmp_path):
         return [result.stderr for result in results if result.returncode != 0]
 
     with ThreadPoolExecutor(2) as executor:
-        errors = run_shards([1, 2])
-        assert len(errors) == 2
-        assert all(
-            'two shards have a row of "SENT" from the Account "a"' in text for text in errors
-        )
-        run_command("import", "--abort", "--url", cluster.get_url())
-        assert run_shards([1, 1]) == []
+        for column, amounts in [("amount", [1, 2]), ("total", [1, 1])]:
+            errors = run_shards(column, amounts)
+            assert len(errors) == 2
+            for text in errors:
+                assert 'two shards have a row of "SENT" from the Account "a"' in text
+                assert "other values or a sum" in text
+            run_command("import", "--abort", "--url", cluster.get_url())
+        assert run_shards("amount", [1, 1]) == []
     assert cluster.create_client().fetch_rows(COUNT_QUERY)[0][0] == 3

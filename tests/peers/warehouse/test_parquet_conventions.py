@@ -12,6 +12,8 @@ import pyarrow.parquet as pq
 import pytest
 
 from harness.cluster import Cluster, run_command
+from harness.commands import add_shard_options, run_commands
+from harness.events import upsert_node
 from peers.warehouse.test_parquet import (
     LOCAL_TIME,
     NODE_IDS,
@@ -205,6 +207,35 @@ def test_decimal_id_is_one_node_in_parquet_and_csv(start_cluster, tmp_path):
     run_import(cluster, "--nodes", write_ids("4711.10", "5"))
     rows = cluster.create_client().fetch_rows("MATCH (c:Card) RETURN c.id ORDER BY c.id")
     assert rows == [["4711.10"], ["5.00"]]
+
+
+def write_decimal_card(path: Path) -> list[str]:
+    pq.write_table(pa.table({"id": pa.array([Decimal("1.50")], pa.decimal128(18, 2))}), path)
+    return ["--nodes", f"Card={path}"]
+
+
+def test_decimal_id_beside_a_stream_needs_a_choice(start_cluster, tmp_path):
+    cluster = start_cluster(**SMALL_LAYOUT)
+    client = cluster.create_client()
+    client.put_schema(SCHEMA)
+    client.append_events([upsert_node(("Card", "1.50"))])
+    arguments = ["--force", *write_decimal_card(tmp_path / "a.parquet")]
+    assert "--legacy-ids" in get_failure(cluster, *arguments)
+    run_import(cluster, *arguments, "--legacy-ids")
+    run_import(cluster, *arguments)
+    assert client.fetch_rows("MATCH (c:Card) RETURN c.id") == [["1.50"]]
+
+
+def test_decimal_id_of_a_shard_needs_a_choice(start_cluster, tmp_path):
+    cluster = start_cluster(**SMALL_LAYOUT)
+    cluster.create_client().put_schema(SCHEMA)
+    (tmp_path / "a.csv").write_text("id\n1.50\n")
+    files = [write_decimal_card(tmp_path / "a.parquet"), ["--nodes", f"Card={tmp_path}/a.csv"]]
+    options = ["--shard-count", 2, "--shard-index", 0, "--wait-seconds", 5]
+    assert "--legacy-ids" in get_failure(cluster, *files[0], *options)
+    shards = add_shard_options([["import", *arguments] for arguments in files])
+    run_commands(shards, "--url", cluster.get_url(), "--legacy-ids")
+    assert cluster.create_client().fetch_rows("MATCH (c:Card) RETURN c.id") == [["1.50"]]
 
 
 def test_int96_of_spark_is_an_instant(cluster, tmp_path):
