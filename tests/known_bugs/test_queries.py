@@ -29,14 +29,3 @@ def test_digits_below_a_millisecond_are_kept_or_refused(client: Client) -> None:
 def test_order_of_durations_agrees_with_their_equality(client: Client) -> None:
     query = "WITH duration('P1D') AS a, duration('PT24H') AS b RETURN (a <= b AND a >= b) = (a = b)"
     assert client.fetch_rows(query) == [[True]]
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="PROMISE-181")
-@pytest.mark.parametrize("expression", ["[k IN ['score'] | a[k]]", "'score' IN keys(a)"])
-def test_drop_of_a_property_with_a_computed_key_is_refused(client: Client, expression: str) -> None:
-    query = {"name": "score", "query": f"MATCH (a:Account) RETURN {expression}"}
-    reply = client.send_request("PUT", "/v1/query-sets/scores", {"queries": [query]})
-    if reply.status != 200:
-        pytest.fail(f"the query set is refused: {reply.body}")
-    nodes = SCHEMA["nodes"] | {"Account": {"id": "int", "props": {"born": "timestamp"}}}
-    assert client.send_lossy_schema({"nodes": nodes}).status != 200

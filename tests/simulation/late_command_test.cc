@@ -396,6 +396,10 @@ TEST_F(CommandTest, ChangeThatDisablesAStoredQueryIsRefused) {
            {"MATCH (:A)-[:USED]->(d) RETURN d {.n}", device_drop},
            {"MATCH (:A)-[:USED]->(d) RETURN properties(d).n", device_drop},
            {"MATCH (:A)-[:USED]->(d) RETURN properties(d)['n']", device_drop},
+           {"MATCH (d:Device) RETURN [k IN ['n', 'm'] | d[k]]", device_drop},
+           {"WITH 'n' AS k MATCH (d:Device) RETURN properties(d)[k]", device_drop},
+           {"MATCH (d:Device) WHERE 'n' IN keys(d) RETURN count(d)", device_drop},
+           {"MATCH (d:Device) WHERE properties(d) = {n: 7} RETURN count(d)", device_drop},
            {"MATCH (d) WHERE d:Device RETURN d.n", device_drop},
            {"MATCH (a:A) RETURN COUNT { (a)-[:USED]->(d) WHERE d.n > 5 }", device_drop},
            {"MATCH p = (:A)-[:USED]->() RETURN last(nodes(p)).n", device_drop},
@@ -428,6 +432,8 @@ TEST_F(CommandTest, ChangeThatDisablesAStoredQueryIsRefused) {
         "MATCH (:A)-->(d) RETURN d.id, properties(d), {m: 1}.m",
         "MATCH (:A)-[e:E*1..2]->() WHERE all(x IN e WHERE x.n > 1) RETURN count(*)",
         "MATCH (d) WITH {n: d.id} AS m RETURN m.n",
+        "MATCH (a:A), (d:Device) RETURN [k IN ['n'] | a[k]], d.id",
+        "MATCH (d:Device) RETURN {n: d.id}, properties(d)",
         "UNWIND $rows AS row MATCH (d) RETURN row.n, $p.n, [x IN $rows | x['n']]"}) {
     SCOPED_TRACE(query);
     apply_requests({make_schema(kProperty, kProperty), make_set_request(query), device_drop,

@@ -21,6 +21,19 @@ std::optional<std::string> match_read_name(const Expression& expression) {
   return std::string(key.literal.get_string());
 }
 
+// Whether `expression` can depend on any key of its operands: `subject[key]`, `keys(subject)` or a
+// comparison of maps.
+bool has_computed_key(const Expression& expression) {
+  if (is_call(expression, kSubscriptFunction)) {
+    const Expression& key = expression.operands[1];
+    return key.kind != ExpressionKind::kLiteral && key.type.types.intersects(ValueType::kString);
+  }
+  if (expression.kind != ExpressionKind::kBinary) return is_call(expression, "keys");
+  return std::ranges::all_of(expression.operands, [](const Expression& operand) {
+    return operand.type.types.intersects(ValueType::kMap);
+  });
+}
+
 template <typename Id>
 bool allows_id(const std::optional<std::vector<Id>>& ids, Id id) {
   return !ids || std::ranges::binary_search(*ids, id);
@@ -32,6 +45,12 @@ class ReadCollector {
 
   std::set<DeclaredProperty> collect_properties(const UnionQuery& query) && {
     visit_query(query);
+    // A computed key may be any string or map key of the query.
+    for (const StaticType* subject : computed_key_subjects_) {
+      for (const std::string& name : written_names_) add_properties(*subject, name);
+      if (subject->types.intersects(ValueType::kMap))
+        map_keys_.insert(written_names_.begin(), written_names_.end());
+    }
     // A map's type does not tell whose properties it has, so each map may be any of these copies.
     for (const StaticType* subject : copied_subjects_) {
       for (const std::string& key : map_keys_) add_properties(*subject, key);
@@ -62,6 +81,16 @@ class ReadCollector {
     for (const Expression& operand : expression.operands) visit_expression(operand);
     if (expression.subquery) visit_query(expression.subquery->query);
 
+    written_names_.insert(expression.keys.begin(), expression.keys.end());
+    if (kind == kLiteral) add_written_names(expression.literal);
+    if (has_computed_key(expression)) {
+      for (const Expression& operand : expression.operands) {
+        const bool is_subject = kind == kBinary || &operand == expression.operands.data();
+        if (is_subject && !is_graph_independent(operand))
+          computed_key_subjects_.push_back(&operand.type);
+      }
+    }
+
     const std::optional<std::string> name = match_read_name(expression);
     if (!name && !is_call(expression, "properties")) return;
     const Expression& subject = expression.operands[0];
@@ -69,6 +98,20 @@ class ReadCollector {
     if (!name) return copied_subjects_.push_back(&subject.type);
     add_properties(subject.type, *name);
     if (subject.type.types.intersects(ValueType::kMap)) map_keys_.insert(*name);
+  }
+
+  // The binder folds constant lists and maps into literals.
+  void add_written_names(const Value& literal) {
+    if (literal.is_string()) {
+      written_names_.emplace(literal.get_string());
+    } else if (literal.is_list()) {
+      for (const Value& element : literal.get_elements()) add_written_names(element);
+    } else if (literal.is_map()) {
+      for (const auto& [key, value] : literal.get_entries()) {
+        written_names_.insert(key);
+        add_written_names(value);
+      }
+    }
   }
 
   // A parameter has any static type, but never contains a node or an edge.
@@ -105,6 +148,8 @@ class ReadCollector {
   std::set<std::uint32_t> graph_independent_variables_;
   std::vector<const StaticType*> copied_subjects_;  // The arguments of properties() and {.*}.
   std::set<std::string> map_keys_;                  // The names that are read from maps.
+  std::vector<const StaticType*> computed_key_subjects_;
+  std::set<std::string> written_names_;  // String literals and the keys of map literals.
   std::set<DeclaredProperty> properties_;
 };
 
