@@ -9,7 +9,8 @@ a query that waits for a silent replica frees its slot, and each request's copy 
 
 **Fix.** A request has grants only if those of all pending queries, and their inputs, fit in half of the available memory, or if it is the only one.
 Any other request needs spare memory from its first byte on: for its texts and entries on arrival, and for each query's stages, slots, sub-requests, replies and rows.
-It gets `THROTTLED` otherwise. Its executions are pooled only up to 32 per worker, so that a burst's memory returns.
+So does each compilation: every worker compiles a query set for itself, and without that check a late one ended the gateway in 14 of 60 runs of the test on a loaded machine. With it, none of 40 did.
+The request gets `THROTTLED` otherwise. Its executions are pooled only up to 32 per worker, so that a burst's memory returns.
 
 | Option | Why not |
 | --- | --- |

@@ -1,6 +1,8 @@
 #include "query/plan/plan_compiler.h"
 
+#include "base/query_isolation.h"
 #include "cypher/binder/binder.h"
+#include "query/execution/execution_context.h"
 #include "query/planner/planner.h"
 
 namespace epochgraph {
@@ -16,6 +18,13 @@ Compilation describe_result(Result<QueryPlanPtr> plan, std::string_view text,
   return {std::move(plan), may_need_newer_schema};
 }
 
+// A plan outlives its eviction from the cache while its query waits, so the cache's limit does not
+// bound the plans' memory.
+Status check_plan_memory(bool has_memory_grant) {
+  return has_memory_grant ? Status()
+                          : run_isolated([] { require_spare_memory(kMemoryGrantBytes); });
+}
+
 }  // namespace
 
 std::size_t compute_max_inline_bytes(const Schema& schema) {
@@ -25,20 +34,24 @@ std::size_t compute_max_inline_bytes(const Schema& schema) {
   return kMaxInlineCompileBytes * kSmallSchemaSize / std::max(schema_size, kSmallSchemaSize);
 }
 
-Compilation PlanCompiler::compile_inline(std::string_view text, const CatalogPtr& catalog) {
+Compilation PlanCompiler::compile_inline(std::string_view text, const CatalogPtr& catalog,
+                                         bool has_memory_grant) {
+  if (const Status status = check_plan_memory(has_memory_grant); !status)
+    return {status.get_error()};
   return describe_result(cache_.get_plan(text, catalog), text, cache_.get_settings());
 }
 
 void PlanCompiler::compile_on_worker(std::string_view text, const CatalogPtr& catalog,
-                                     MonotonicTime deadline, Callback callback) {
+                                     MonotonicTime deadline, Callback callback,
+                                     bool has_memory_grant) {
   if (const auto found = jobs_.find(std::pair(text, catalog->version)); found != jobs_.end()) {
     found->second->deadline = std::max(found->second->deadline, deadline);
     found->second->callbacks.push_back(std::move(callback));
     return;
   }
   JobQueue& queue = text.size() > kBytesPerTask ? long_queue_ : short_queue_;
-  Job& job =
-      *queue.jobs.emplace_back(std::make_unique<Job>(Job{std::string(text), catalog, deadline}));
+  Job& job = *queue.jobs.emplace_back(
+      std::make_unique<Job>(Job{std::string(text), catalog, deadline, has_memory_grant}));
   job.callbacks.push_back(std::move(callback));
   jobs_[{job.text, catalog->version}] = &job;
   if (!queue.is_busy) start_jobs(queue);
@@ -66,8 +79,10 @@ void PlanCompiler::start_jobs(JobQueue& queue) {
       [jobs, settings = cache_.get_settings()] {
         for (const std::unique_ptr<Job>& job : *jobs) {
           if (job->is_expired) continue;
-          job->result =
-              describe_result(compile_plan(job->text, job->catalog, settings), job->text, settings);
+          const Status status = check_plan_memory(job->has_memory_grant);
+          job->result = describe_result(
+              status ? compile_plan(job->text, job->catalog, settings) : status.get_error(),
+              job->text, settings);
         }
       },
       [this, jobs, &queue] {

@@ -35,18 +35,21 @@ class PlanCompiler {
 
   PlanCompiler(EventLoop& loop, PlanCache& cache) : loop_(loop), cache_(cache) {}
 
-  Compilation compile_inline(std::string_view text, const CatalogPtr& catalog);
+  // Unless `has_memory_grant`, a compilation fails with kThrottled without spare memory.
+  Compilation compile_inline(std::string_view text, const CatalogPtr& catalog,
+                             bool has_memory_grant);
   // `callback` runs in a later task. It gets kDeadlineExceeded if the compilation could not start
   // before `deadline`.
   void compile_on_worker(std::string_view text, const CatalogPtr& catalog, MonotonicTime deadline,
-                         Callback callback);
+                         Callback callback, bool has_memory_grant = true);
 
  private:
   // While a worker compiles, it owns `result` and reads `text` and `catalog`.
   struct Job {
     std::string text;
     CatalogPtr catalog;
-    MonotonicTime deadline;  // The latest of any callback.
+    MonotonicTime deadline;        // The latest of any callback.
+    bool has_memory_grant = true;  // That of the first callback.
     std::vector<Callback> callbacks;
     bool is_expired = false;
     Compilation result;
