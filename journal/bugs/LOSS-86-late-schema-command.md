@@ -16,3 +16,6 @@
 **Second fix.** A model tester of the fix read an epoch, added an edge type through the last gateway of 0.3.0, and finished the upgrade. The prepared change then dropped the type, because the history lacks that
 gateway's commands. A change that deletes data now compares the schema with that of its epoch at every cluster version, and is refused if the catalog has changed and the epoch is no longer retained.
 `test_epoch_from_before_the_upgrade_permits_no_later_loss` shows it.
+
+**The recorded histories.** Their schema client begins its first change during a restore, and repeated that command without end after the restore had refused it.
+It now sends a new command, as the error advises. The checker accepts that conflict once, and only in a history with a restore.

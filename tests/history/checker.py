@@ -22,7 +22,14 @@ from history.index import (
 from history.reference import ReferenceGraph, are_rows_equal, parse_node
 from history.schema_changes import check_schema_changes
 from history.timing import check_timing, select_within
-from history.workload import KAFKA_STREAMS, MAX_RUN_MS, REGISTER, RETENTION_MS
+from history.workload import (
+    KAFKA_STREAMS,
+    MAX_RUN_MS,
+    REGISTER,
+    RESTORE_CONFLICT_TEXT,
+    RESTORED_STREAM,
+    RETENTION_MS,
+)
 
 RETRYABLE_CODES = {"UNAVAILABLE", "STALE_SNAPSHOT", "DEADLINE_EXCEEDED", "THROTTLED"}
 RETRYABLE_CODES |= {"SEQUENCE_GAP"}
@@ -250,6 +257,8 @@ def check_errors(history: History, report: Report) -> None:
     epoch_times = PrefixMaximum(
         (read["reply"]["epoch"], parse_time_ms(read["reply"])) for read in history.reads
     )
+    # A restore refuses the one schema change that began before its completion.
+    may_conflict = any(log["stream"] == RESTORED_STREAM for log in history.select("log"))
     for record in history.select(
         "read", "ingest", "position", "schema", "schema_read", "load_read"
     ):
@@ -265,6 +274,8 @@ def check_errors(history: History, report: Report) -> None:
                 report.check(
                     "retention", now_ms - epoch_times.get(at_epoch) >= RETENTION_MS, record
                 )
+            elif may_conflict and RESTORE_CONFLICT_TEXT in error.get("message", ""):
+                may_conflict = False
             elif code != DEFECT_CODES.get(record.get("defect")):
                 is_retryable = code in RETRYABLE_CODES and error.get("retryable", True)
                 report.check("error_code", is_retryable, error, record)

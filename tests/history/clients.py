@@ -47,7 +47,10 @@ class RecordedClient:
             path += ("&" if "?" in path else "?") + urllib.parse.urlencode(identity)
         elif record["status"] != 404:  # A gateway of release 0.3.0 or earlier lacks the route.
             return record
-        return connection.send_request({"kind": "schema"}, "PUT", path, json.dumps(body))
+        record = connection.send_request({"kind": "schema"}, "PUT", path, json.dumps(body))
+        if workload.RESTORE_CONFLICT_TEXT in record["reply"].get("error", {}).get("message", ""):
+            identity.clear()  # The command is refused for good, so the next copy is a new one.
+        return record
 
     def choose_refused_token(self, wrong_role: str) -> dict:
         """Returns the fields of a record whose request must fail for its token."""

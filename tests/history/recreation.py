@@ -10,8 +10,8 @@ from harness.events import upsert_edge, upsert_node
 from history import workload
 from history.disks import clear_directory
 from history.faults import FaultInjector
+from history.workload import RESTORED_STREAM
 
-RESTORED_STREAM = "restored"
 RESTORED_EVENT_COUNT = 1000
 
 
