@@ -422,6 +422,11 @@ One entry for each bug: who found it, its cause, the fix and its test. The READM
 - [WRONG-132: the length of Avro's root "bytes" became part of the value](bugs/WRONG-132-avro-bytes-with-a-length.md)
 - [WRONG-140: the guard of stored queries missed reads whose label it could not infer](bugs/WRONG-140-stored-query-loses-a-property.md)
 - [WRONG-150: a new leader forgot a gap of over 6.5 hours beside one slow clock and one stopped sequencer](bugs/WRONG-150-new-leader-forgets-a-long-gap.md)
+- [WRONG-151: a Bolt session's epoch decreases between gateways whose link is cut](bugs/WRONG-151-cut-link-between-gateways.md)
+- [WRONG-160: the refusal of ambiguous ids named no label](bugs/WRONG-160-refusal-names-no-label.md)
+- [WRONG-161: a command of 0.3.0 duplicated its nodes after `--exact-ids`](bugs/WRONG-161-exact-ids-override-a-run.md)
+- [WRONG-162: a Parquet decimal missed the id of a stream or another shard](bugs/WRONG-162-unseen-decimal-ids.md)
+- [WRONG-163: a summed file of 0.3.0 added again after a compressed repeat](bugs/WRONG-163-sum-after-a-compressed-repeat.md)
 - [CRASH-1: node deletes aborted every server, and again at each restart](bugs/CRASH-1-node-deletes-exhaust-memory.md)
 - [CRASH-2: deleting a hub while memory was short aborted all replicas](bugs/CRASH-2-hub-delete-exhausts-memory.md)
 - [CRASH-3: a schema change that added indexes aborted every server](bugs/CRASH-3-new-index-exhausts-memory.md)
@@ -542,6 +547,7 @@ One entry for each bug: who found it, its cause, the fix and its test. The READM
 - [CRASH-120: one small transaction makes a caught-up source stale](bugs/CRASH-120-transaction-rereads-messages.md)
 - [CRASH-130: a compacted source halted after the upgrade from 0.3.0](bugs/CRASH-130-compacted-source-halts-after-upgrade.md)
 - [CRASH-140: a hub with one frequent neighbor aborted its node at a restart](bugs/CRASH-140-hub-with-a-frequent-neighbor.md)
+- [CRASH-150: the plans of waiting queries end a gateway](bugs/CRASH-150-waiting-plans.md)
 - [SEC-1: input after a TLS `close_notify` was buffered without a limit](bugs/SEC-1-input-after-close-notify.md)
 - [SEC-2: request headers alone made a gateway allocate gigabytes](bugs/SEC-2-declared-body-size.md)
 - [SEC-3: clients without a token blocked other clients](bugs/SEC-3-clients-without-a-token.md)
@@ -710,6 +716,8 @@ One entry for each bug: who found it, its cause, the fix and its test. The READM
 - [PROMISE-154: the largest accepted schema could not be backed up](bugs/PROMISE-154-largest-schema.md)
 - [PROMISE-155: commands that 0.3.0 ran were refused](bugs/PROMISE-155-refused-commands-of-the-last-release.md)
 - [PROMISE-170: `import --from` refused a valid export](bugs/PROMISE-170-export-without-ttl-and-order.md)
+- [PROMISE-180: repeating a command of 0.3.0 did not record it](bugs/PROMISE-180-repeat-leaves-no-record.md)
+- [PROMISE-181: the guard of stored queries missed computed keys](bugs/PROMISE-181-guard-misses-computed-keys.md)
 - [R1: `backup recover` accepted a majority of old disks](bugs/R1-recovery-from-old-disks.md)
 - [R2: a small step of most clocks removed edges early](bugs/R2-small-clock-step-removes-edges.md)
 - [R5: a data row was skipped as a title](bugs/R5-title-that-is-a-row.md)
