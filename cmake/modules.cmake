@@ -29,7 +29,9 @@ function(add_module name)
     target_link_libraries(${name}_test PRIVATE epochgraph_${name} epochgraph_unit_test_main)
     # ctest starts the greatest cost first. These modules have the longest cases.
     set(cost 0)
-    if(name MATCHES "^(graph|queries|sequencer|simulation|storage)$")
+    if(name MATCHES "^(queries|simulation)$")
+      set(cost 2)
+    elseif(name MATCHES "^(graph|sequencer|storage)$")
       set(cost 1)
     endif()
     # One ctest entry per test case, so that the cases of a slow module run in parallel.

@@ -64,3 +64,17 @@ The same method, on 7081974. No checked answer was wrong, and the host took unde
 | Acknowledgement p99, ms | 24.3, 24.3, 24.1 | 84.0, 37.9, 35.8 |
 | Staleness p99, ms | 19.7, 20.0, 19.5 | 85.0, 38.4, 36.4 |
 | Servers' cores | 13.2, 13.2, 12.7 | 16.3, 16.0, 15.7 |
+
+## The first fixes after 0.3.0
+
+`scripts/bench --scale 0.25 --seconds 30` ran alternately on 5464eea8 (0.3.0) and 625fee8b, three times each, on an otherwise idle 32-core machine. No checked answer was wrong.
+In one run of each, the hypervisor withheld 3 to 4 cores. The p99 of the whole run was not captured.
+
+| Figure of each run | 0.3.0 | 625fee8b |
+| --- | --- | --- |
+| Worst second's query p99, ms | 3.04, 3.04, 13.3 | 3.33, 13.6, 3.68 |
+| Payment to score p99, ms | 26.9, 27.1, 43.5 | 27.9, 44.0, 29.2 |
+| Servers' cores | 12.9, 13.1, 12.8 | 13.1, 12.9, 13.1 |
+| Load, s | 12.7, 13.1, 16.6 | 13.6, 13.5, 16.1 |
+
+The CPU time is unchanged. The two quiet runs of each suggest latencies that are 4 to 20% higher. The fixes were not timed one by one.

@@ -21,3 +21,5 @@ else()
 endif()
 add_test(NAME simulation_seeds COMMAND simulate --count ${seed_count} --threads 8
          --require ${required_counts})
+# The longest test starts first.
+set_tests_properties(simulation_seeds PROPERTIES COST 3)
