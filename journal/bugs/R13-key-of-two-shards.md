@@ -14,7 +14,23 @@ already reach every builder. A type that any run of a bucket loads from an `id` 
 The first fix also refused equal rows, and so the overlapping files that the manual of 0.3.0 allowed. Their upsert loses no value, so they load again; two equal transfers with one key are one edge, as across commands.
 The field is sent to storage nodes from cluster version 5 on, so nothing is checked before. A gateway of 0.3.0 refuses such a run.
 
-**Open.** A changed file that overlaps an earlier one still adds to a `sum` again: a row has no identity that would tell it from a new, equal one.
-`test_extended_file_adds_only_its_new_rows` in `tests/known_bugs/test_import_inputs.py` shows it. No fix was tried.
-
 **Test.** `test_key_of_two_shards_fails_the_load` in `tests/cluster/imports/test_cli_bulk_import.py`.
+
+## Files that add to a sum again
+
+**Cause.** A summed file was identified by its stored bytes, so a compressed copy, or the file after rows were appended, was new.
+
+**Fix.** The identity is the checksum of the decompressed bytes, and the cluster also records their count. A file is compared at each recorded count that ends a line, and is refused if that prefix was added before.
+
+**Cost.** The third read decompresses, and there is one more stream for every 24 summed files. New rows that happen to start with a whole earlier file need `--run N`, as an equal file does.
+
+**Test.** `test_extended_or_compressed_file_adds_no_row_again`; `test_compressed_repeat_records_each_file` with the release binary.
+
+## Open
+
+Both cases have an expected failure in `tests/known_bugs/test_import_inputs.py`.
+
+- **Any other overlap.** After `a,1 / b,2`, the file `b,2 / c,3` is either a moving window or the next day's amounts, in which `b` again has 2. The cluster, the bytes and the options are equal, so `import` gives both
+  one result. Refusing it refuses any day that shares one row with an earlier day, which is the ordinary input of a sum.
+- **Another option for a file that only 0.3.0 has imported.** That release kept only a hash of the events. The cluster is the same after it loaded `09:00` under `--timezone UTC`, and after it loaded another file with `09:00Z`.
+  The file with `09:00` under `Europe/Berlin` corrects the first, and is new beside the second. A sum is protected by `--run`; the same demand for `--id-from` would stop every import of edges after the upgrade.

@@ -6,6 +6,6 @@
 
 **Fix.** The fingerprints of each summed file and of each prefix of the files are compared with every `-v2` run.
 
-**Cost.** None. If that run had several files and its repeat had other bytes, an original file is recognized only within a prefix of all of them; see R13.
+**Cost.** None. If that run had several files and its repeat had other bytes after decompression, an original file is recognized only within a prefix of all of them; see R13.
 
 **Test.** `step_summed_file` in `tests/upgrade/test_import_steps.py`.

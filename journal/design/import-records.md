@@ -18,7 +18,7 @@ Edges that 0.3.0 stored must keep their ids, so the hash could not simply change
 ## Sums
 
 Skipping a recorded file would suit a growing directory, but would silently drop a corrected option's effect on its other columns. So the command is refused.
-A file is its stored bytes, not its ids and amounts, since two days may have the same ones. The `COLUMN=VALUE` directories of its path count too.
+A file is its decompressed bytes, not its ids and amounts, since two days may have the same ones. The `COLUMN=VALUE` directories of its path count too. So does a recorded file that is a [prefix](../bugs/R13-key-of-two-shards.md#files-that-add-to-a-sum-again) of the new one.
 
 ## Where the records are
 
@@ -41,7 +41,7 @@ With the release binary, a cluster was loaded, a key column was added to one typ
 ## Not detected
 
 - A changed file that overlaps an earlier one, under a corrected `--timezone`. Files from different zones are valid input.
-- Other ids from another option for a file that only 0.3.0 has imported, and its other files after a schema change, if none of its commands is repeated first.
+- Other ids from another option for a file that only 0.3.0 has imported, and its other files after [some additions of a property](../bugs/WRONG-119-key-type-of-the-last-release.md).
 - Two different commands that start at the same time with one file.
 
 ## Cost

@@ -120,9 +120,9 @@ ImportResult import_in_bulk(const ImportOptions& options, const ImportInput& inp
   import.keep_stored_ttl();
   const Result<Epoch> epoch = catch_error([&] {
     const ImportStreams no_streams({});
-    const std::vector<RecordedFile> files = identify_files(import.get_files());
-    const std::set<std::string> id_records =
-        ImportRecords(no_streams, options.has_new_ids).check_ids(files, bulk_import.is_resumed());
+    const ImportRecords records(no_streams, options.has_new_ids);
+    const std::vector<RecordedFile> files = records.identify_files(import.get_files());
+    const std::set<std::string> id_records = records.check_ids(files, bulk_import.is_resumed());
     const Epoch commit_epoch = bulk_import.load_rows();
     // The cluster takes no event before the commit.
     write_records(options, no_streams,
@@ -155,10 +155,11 @@ std::optional<ImportResult> import_through_log(const ImportOptions& options,
   if (import.get_files().has_derived_ids() && !options.has_new_rows)
     streams.refuse_earlier_releases();
   const ImportRecords records(streams, options.has_new_ids);
-  import.match_earlier_ids(streams, records, options.has_new_ids);
+  EdgeProbe edges(options.client, options.retry_seconds * 1s);
+  import.match_earlier_ids(streams, records, edges, options.has_new_ids);
   const ImportFiles& files = import.get_files();
   const ImportIdentity identity = import.get_identity();
-  const std::vector<RecordedFile> recorded_files = identify_files(files);
+  const std::vector<RecordedFile> recorded_files = records.identify_files(files);
   const std::vector<std::string> runs = streams.list_run_streams(identity.fingerprint);
   const std::set<std::string> id_records = records.check_ids(recorded_files, !runs.empty());
   const ImportRecords::Load choice = records.choose_load(identity, recorded_files, options.run);

@@ -4,6 +4,11 @@ from pathlib import Path
 
 import pytest
 
+from cluster.imports.test_import_records import (
+    append_run_of_release_030,
+    put_edge_properties,
+    write_transfers,
+)
 from harness.cluster import Cluster, run_command
 from harness.events import upsert_edge
 
@@ -31,27 +36,37 @@ def test_unknown_header_or_total_is_no_node(cluster: Cluster, tmp_path: Path, te
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="R13")
-def test_extended_file_adds_only_its_new_rows(cluster: Cluster, tmp_path: Path) -> None:
-    for text in ["id,total\na,1\n", "id,total\na,1\nb,2\n"]:
+def test_overlapping_file_adds_only_its_new_rows(cluster: Cluster, tmp_path: Path) -> None:
+    for text in ["id,total\na,1\nb,2\n", "id,total\nb,2\nc,3\n"]:
         import_text(cluster, tmp_path / "a.csv", text)
-    assert cluster.create_client().fetch_rows("MATCH (a:A {id: 'a'}) RETURN a.total") == [[1]]
+    assert cluster.create_client().fetch_rows("MATCH (a:A {id: 'b'}) RETURN a.total") == [[2]]
+
+
+@pytest.fixture
+def keyed_cluster(start_cluster) -> Cluster:
+    cluster = start_cluster(partitions=1, replicas=1)
+    edge_type = {"endpoints": [["A", "A"]], "id": "int", "props": {"at": "timestamp"}}
+    cluster.create_client().put_schema(
+        {"nodes": {"A": {"id": "int"}}, "edges": {"SENT": edge_type}}
+    )
+    append_run_of_release_030(cluster.create_client())
+    return cluster
+
+
+def import_and_count_edges(cluster: Cluster, path: Path, row_count: int, zone: str) -> int:
+    arguments = [*write_transfers(path, row_count), "--timezone", zone, "--force"]
+    run_command("import", "--url", cluster.get_url(), *arguments, check=False)
+    return cluster.create_client().fetch_rows("MATCH ()-[s:SENT]->() RETURN count(s)")[0][0]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="R13")
+def test_file_of_release_030_keeps_its_ids(keyed_cluster: Cluster, tmp_path: Path) -> None:
+    assert import_and_count_edges(keyed_cluster, tmp_path / "a.csv", 1, "Europe/Berlin") == 1
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="WRONG-119")
-def test_key_of_release_030_outlives_a_new_property(start_cluster, tmp_path: Path) -> None:
-    """The id and the stream are those that 0.3.0 made of the row with the minute 00."""
-    cluster = start_cluster(partitions=1, replicas=1)
-    client, properties = cluster.create_client(), {"at": "timestamp"}
-    edge_type = {"endpoints": [["A", "A"]], "id": "int", "props": properties}
-    schema = {"nodes": {"A": {"id": "int"}}, "edges": {"SENT": edge_type}}
-    client.put_schema(schema)
-    event = upsert_edge("SENT", ("A", 1), ("A", 2), at="2027-01-06T09:00:00Z")
-    client.append_events([event | {"id": 7344559402325784357}], "import-8aa344eedca3a8ec-run1-v2")
-    properties["amount"] = "float"
-    client.put_schema(schema)
-    path = tmp_path / "a.csv"
-    options = ["--edges", f"SENT:A:A={path}", "--id-from", "at,amount,note", "--timezone", "UTC"]
-    for minute in ["01", "00"]:
-        path.write_text(f"from,to,at,amount,note\n1,2,2027-01-06 09:{minute},0.50,NA\n")
-        run_command("import", "--url", cluster.get_url(), *options, check=False)
-    assert client.fetch_rows("MATCH ()-[s:SENT]->() RETURN count(s)")[0][0] <= 2
+def test_key_outlives_a_property_that_a_stream_sets(keyed_cluster: Cluster, tmp_path: Path) -> None:
+    put_edge_properties(keyed_cluster, tmp_path, {"at": "timestamp", "amount": "float"})
+    event = upsert_edge("SENT", ("A", 3), ("A", 4), amount=1.0) | {"id": 1}
+    keyed_cluster.create_client().append_events([event], "live")
+    assert import_and_count_edges(keyed_cluster, tmp_path / "a.csv", 2, "UTC") <= 3

@@ -132,6 +132,25 @@ def step_property_of_a_key_column(upgrade: Upgrade) -> Iterator[None]:
     import_rows(4)
 
 
+def step_key_property_that_is_added_before_a_record(upgrade: Upgrade) -> Iterator[None]:
+    def import_rows(name: str, indexes: range) -> None:
+        rows = "".join(f"1,2,{index}.50\n" for index in indexes)
+        path = upgrade.write_file("added.csv", "from,to,amount\n" + rows)
+        edges = f"{name}:Payer:Payer={path}"
+        upgrade.run_command("import", "--force", "--edges", edges, "--id-from", "amount")
+
+    add_edge_type(upgrade, "ADDED")
+    add_edge_type(upgrade, "UNCHANGED", amount="float")
+    for name in ("ADDED", "UNCHANGED"):
+        import_rows(name, range(2))
+    yield
+    add_edge_type(upgrade, "ADDED", amount="float")
+    for name in ("ADDED", "UNCHANGED"):
+        for indexes in (range(2, 3), range(2), range(4)):
+            import_rows(name, indexes)
+        assert count_edges(upgrade, name) == 4
+
+
 def step_key_spelled_in_two_formats(upgrade: Upgrade) -> Iterator[None]:
     def import_file(path: Path, *options: str, check: bool = True) -> subprocess.CompletedProcess:
         arguments = ["--force", "--edges", f"MIXED:Payer:Payer={path}", "--id-from", "at"]
@@ -227,6 +246,23 @@ def test_repeat_with_corrected_values_records_its_run(
         upgrade.run_command("import", "--force", "--nodes", f"Summed={path}")
         rows = upgrade.client.fetch_rows("MATCH (n:Noted), (s:Summed) RETURN n.memo, s.total")
         assert rows == [["2027-01-06T09:30:00.123456Z", 5]]
+
+    run_upgrade(start_cluster, [run_step], **SMALL_LAYOUT)
+
+
+def test_compressed_repeat_records_each_file(start_cluster: Callable[..., Cluster]) -> None:
+    """It has its own cluster, because any other run of 0.3.0 would require --run."""
+
+    def run_step(upgrade: Upgrade) -> Iterator[None]:
+        upgrade.extend_schema(Summed=SUMMED_LABEL)
+        paths = [upgrade.write_file(f"{day}.csv", f"id,total\n1,{day}\n") for day in (1, 2)]
+        upgrade.run_command("import", "--nodes", *(f"Summed={path}" for path in paths))
+        yield
+        for path in paths:
+            Path(f"{path}.gz").write_bytes(gzip.compress(path.read_bytes()))
+        upgrade.run_command("import", "--nodes", *(f"Summed={path}.gz" for path in paths))
+        upgrade.assert_command_fails("--run 2", "import", "--nodes", f"Summed={paths[1]}")
+        assert upgrade.client.fetch_rows("MATCH (s:Summed) RETURN s.total") == [[3]]
 
     run_upgrade(start_cluster, [run_step], **SMALL_LAYOUT)
 

@@ -8,6 +8,7 @@
 
 #include "base/text.h"
 #include "tools/file_checksum.h"
+#include "tools/import/content_checksums.h"
 #include "tools/location.h"
 #include "tools/parallel_tasks.h"
 
@@ -88,7 +89,7 @@ bool lacks_records(const std::string& name, const ImportStreams& streams) {
 
 // Equal bytes in two partitions are different rows, whichever directory a command names.
 // So are those that take their ids or endpoints from other columns.
-std::uint64_t hash_file(const FileSummary& file) {
+std::string format_target(const FileSummary& file) {
   const ImportSource& source = file.header->get_source();
   std::string target = fmt::format("{}:{}:{}", source.name, source.from_label, source.to_label);
   for (const IdColumn& column : file.id_columns) {
@@ -103,23 +104,31 @@ std::uint64_t hash_file(const FileSummary& file) {
   for (const std::filesystem::path& part : path.parent_path()) {
     if (part.string().find('=') != std::string::npos) target += '/' + part.string();
   }
-  return hash_text(target, compute_file_checksum(source.path));
+  return target;
 }
 
 }  // namespace
 
-std::vector<RecordedFile> identify_files(const ImportFiles& files) {
+std::vector<RecordedFile> ImportRecords::identify_files(const ImportFiles& files) const {
   std::vector<RecordedFile> result;
   for (FileSummary& summary : files.summarize_files()) result.push_back({std::move(summary)});
   std::atomic<std::size_t> next_index = 0;
   run_parallel_steps(files.get_thread_count(), [&](std::size_t /*thread_index*/) {
     const std::size_t index = next_index++;
     if (index >= result.size()) return false;
-    auto& [summary, hash, sum_hashes] = result[index];
+    RecordedFile& file = result[index];
+    const FileSummary& summary = file.summary;
     if (!summary.header->has_derived_ids() && summary.summed_properties.empty()) return true;
-    hash = hash_file(summary);
-    for (const std::string& name : summary.summed_properties)
-      sum_hashes.push_back(hash_text(name, hash));
+    const std::string target = format_target(summary);
+    const ContentChecksums contents =
+        compute_content_checksums(summary.header->get_source().path, summed_file_sizes_);
+    file.hash = hash_text(target, contents.checksum);
+    file.byte_count = contents.byte_count;
+    for (const std::string& name : summary.summed_properties) {
+      file.sum_hashes.push_back(hash_text(name, file.hash));
+      for (const std::uint64_t checksum : contents.prefix_checksums)
+        file.prefix_sum_hashes.push_back(hash_text(name, hash_text(target, checksum)));
+    }
     return true;
   });
   return result;
@@ -133,7 +142,8 @@ std::set<std::string> select_exported_records(const std::vector<std::string>& st
   std::set<std::string> records;
   for (const std::string& name : stream_names) {
     Record record = parse_record(name);
-    if (record.kind == "key" || record.kind == "ids" || record.kind == "format")
+    if (record.kind == "key" || record.kind == "ids" || record.kind == "format" ||
+        record.kind == "size")
       records.insert(name);
     if (lacks_records(name, streams)) records.insert(format_record({0, "legacy"}));
     if (is_sum_of_a_run(record, names)) {
@@ -174,6 +184,8 @@ void ImportRecords::add_record(const std::string& name,
     FormatRecord& format = formats_[subject];
     if (fields[0] > format.generation) format = {fields[0]};
     if (fields[0] == format.generation) format.formats |= fields[1];
+  } else if (kind == "size") {
+    summed_file_sizes_.insert(fields.begin(), fields.end());
   } else if (is_sum_of_a_run(record, streams)) {
     for (const std::uint64_t hash : std::span(fields).subspan(2))
       sums_.emplace(hash, SumRecord{fields[1] == 0 ? name : streams.at(fields[1]), fields[0]});
@@ -193,7 +205,7 @@ const ImportRecords::KeyRecord* ImportRecords::find_key_record(const KeyColumn& 
 }
 
 bool ImportRecords::lacks_key_record(const std::vector<FileSummary>& files) const {
-  const auto is_recorded = [&](const KeyColumn& key) { return find_key_record(key) != nullptr; };
+  const auto is_recorded = [&](const KeyColumn& key) { return has_key_record(key); };
   return !has_new_ids_ && std::ranges::any_of(files, [&](const FileSummary& file) {
     return !std::ranges::all_of(file.key_columns, is_recorded);
   });
@@ -292,8 +304,9 @@ std::set<std::string> ImportRecords::check_key_columns(const std::vector<Recorde
 std::set<std::string> ImportRecords::check_ids(const std::vector<RecordedFile>& files,
                                                bool is_repeated) const {
   std::vector<std::uint64_t> hashes;
-  for (const auto& [summary, hash, sum_hashes] : files) {
-    const auto stored = ids_.find(hash);
+  for (const RecordedFile& file : files) {
+    const FileSummary& summary = file.summary;
+    const auto stored = ids_.find(file.hash);
     if (!summary.header->has_derived_ids() ||
         (stored != ids_.end() && stored->second.checksums.contains(summary.id_checksum))) {
       continue;
@@ -305,7 +318,7 @@ std::set<std::string> ImportRecords::check_ids(const std::vector<RecordedFile>& 
           "the columns of --id-from, or an option such as --timezone or --null that changes their "
           "values, differ; pass the earlier options, or delete those edges and pass --new-ids");
     }
-    hashes.insert(hashes.end(), {hash, summary.id_checksum});
+    hashes.insert(hashes.end(), {file.hash, summary.id_checksum});
   }
   std::set<std::string> names = check_key_columns(files, has_new_ids_ || is_repeated);
   names.merge(check_id_formats(files, has_new_ids_ || is_repeated));
@@ -320,14 +333,16 @@ std::string ImportRecords::format_completion_record(const ImportIdentity& import
 std::vector<ImportRecords::SumRecord> ImportRecords::list_loads(
     const std::vector<RecordedFile>& files) const {
   std::vector<SumRecord> loads;
-  for (const auto& [summary, hash, sum_hashes] : files) {
-    for (const std::uint64_t sum_hash : sum_hashes) {
-      for (auto [entry, end] = sums_.equal_range(sum_hash); entry != end; ++entry)
-        loads.push_back({entry->second.stream, entry->second.number, &summary});
+  for (const RecordedFile& file : files) {
+    for (const auto* sum_hashes : {&file.sum_hashes, &file.prefix_sum_hashes}) {
+      for (const std::uint64_t sum_hash : *sum_hashes) {
+        for (auto [entry, end] = sums_.equal_range(sum_hash); entry != end; ++entry)
+          loads.push_back({entry->second.stream, entry->second.number, &file.summary});
+      }
     }
   }
   // A -v2 run may have loaded one of the files, or the first ones. Its records may be those of a
-  // repeat with other bytes, such as a compressed copy.
+  // repeat with other bytes, such as another delimiter.
   const FileSummary* summed_file = nullptr;
   const auto add_runs = [&](const std::string& fingerprint) {
     std::uint64_t number = 0;
@@ -379,8 +394,9 @@ ImportRecords::Load ImportRecords::choose_load(const ImportIdentity& import,
   }
   other_load->file->header->throw_at(
       0, std::nullopt,
-      fmt::format("an import with other files or options (stream {}) has added this file to the "
-                  "sum {}; leave out the file or that column, or pass --run {} to add all files "
+      fmt::format("an import with other files or options (stream {}) has added this file or its "
+                  "first rows to the "
+                  "sum {}; leave out those rows or that column, or pass --run {} to add all files "
                   "again. If that import was interrupted, repeat its command",
                   quote_text(other_load->stream),
                   quote_text(other_load->file->summed_properties.front()), next_number));
@@ -390,9 +406,13 @@ std::set<std::string> ImportRecords::format_sum_records(const ImportIdentity& im
                                                         const std::vector<RecordedFile>& files,
                                                         const Load& load) {
   std::vector<std::uint64_t> hashes;
-  for (const RecordedFile& file : files)
+  std::vector<std::uint64_t> sizes;
+  for (const RecordedFile& file : files) {
     hashes.insert(hashes.end(), file.sum_hashes.begin(), file.sum_hashes.end());
+    if (!file.sum_hashes.empty()) sizes.push_back(file.byte_count);
+  }
   std::set<std::string> names;
+  add_hash_records({parse_hexadecimal(import.fingerprint), "size"}, sizes, names);
   add_hash_records(
       {parse_hexadecimal(import.fingerprint), "sum", {load.number, hash_text(load.stream)}}, hashes,
       names);

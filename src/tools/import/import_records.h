@@ -5,12 +5,13 @@
 //   import-COLUMN-0-v3-record-key-GENERATION-TYPE-TYPED-CONTRADICTED   a KeyColumn
 //   import-GENERATION-0-v3-record-ids-FILE-CHECKSUM...                 each file's id_checksum
 //   import-FINGERPRINT-0-v3-record-sum-N-STREAM-FILE...   the Nth load of each file's sums
+//   import-FINGERPRINT-0-v3-record-size-SIZE...           the byte counts of those files
 //   import-OWNER-0-v3-record-format-GENERATION-FORMATS    an IdColumn
 //   import-FINGERPRINT-0-v3-record-complete               its -v2 runs have all their records
 //   import-0-0-v3-record-legacy                           an export had a run without records
 //
-// All fields are hexadecimal, and the first has 16 digits. FILE is a hash of a file's stored bytes
-// and of its target, and STREAM one of the run's name, or 0 if that is in another cluster.
+// All fields are hexadecimal, and the first has 16 digits. FILE is a hash of a file's decompressed
+// bytes and of its target, and STREAM one of the run's name, or 0 if that is in another cluster.
 // The highest generation counts.
 // Errors are thrown as ErrorException.
 #pragma once
@@ -27,10 +28,10 @@ struct RecordedFile {
   FileSummary summary;
   std::uint64_t hash = 0;                 // Set only if it has derived ids or sums.
   std::vector<std::uint64_t> sum_hashes;  // Of each summed property.
+  std::uint64_t byte_count = 0;           // Decompressed. Set with `hash`.
+  // The sum_hashes of each prefix that has the size of a recorded file.
+  std::vector<std::uint64_t> prefix_sum_hashes;
 };
-
-// Reads the files again that have derived ids or sums.
-std::vector<RecordedFile> identify_files(const ImportFiles& files);
 
 // The records among `stream_names`, those of an export, that also hold for a copy of its graph.
 std::set<std::string> select_exported_records(const std::vector<std::string>& stream_names);
@@ -40,10 +41,13 @@ class ImportRecords {
   // With `has_new_ids`, files may contradict the records. `streams` outlives this object.
   ImportRecords(const ImportStreams& streams, bool has_new_ids);
 
+  // Reads the files again that have derived ids or sums.
+  std::vector<RecordedFile> identify_files(const ImportFiles& files) const;
   // A stream whose files may have no records, such as a run of release 0.3.0.
   const std::optional<std::string>& get_unrecorded_run() const { return unrecorded_run_; }
   // The IdFormat bits that are recorded for the label or edge type.
   std::uint8_t get_id_formats(const IdColumn& column) const;
+  bool has_key_record(const KeyColumn& column) const { return find_key_record(column) != nullptr; }
   // Whether a key column of `files` has no recorded type, and --new-ids does not choose it.
   bool lacks_key_record(const std::vector<FileSummary>& files) const;
   // The value of CsvOptions::key_types under which `files` match the earlier imports.
@@ -104,6 +108,7 @@ class ImportRecords {
   std::map<std::uint64_t, IdRecord> ids_;          // By RecordedFile::hash.
   std::uint64_t id_generation_ = 0;
   std::multimap<std::uint64_t, SumRecord> sums_;  // Of the runs that have an event.
+  std::set<std::uint64_t> summed_file_sizes_;
 };
 
 }  // namespace epochgraph

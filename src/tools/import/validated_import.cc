@@ -13,15 +13,20 @@ bool has_run(const ImportStreams& streams, const ImportFiles& files) {
   return !streams.list_run_streams(files.compute_fingerprint()).empty();
 }
 
+bool is_column_of(const CsvColumn& column, const std::string& property_name) {
+  return !property_name.empty() &&
+         (column.name == property_name ||
+          (column.name.empty() && are_names_similar(column.header, property_name)));
+}
+
 // The earlier schemas that differ in which key columns of `file` are properties. New properties
 // are appended, and a dropped one keeps its type and former name.
 std::vector<Schema> list_earlier_schemas(const Schema& schema, const FileSummary& file) {
   const std::size_t type_index =
       schema.find_edge_type(file.header->get_source().name).value().value;
   const auto is_key_column = [&](const std::string& name) {
-    return !name.empty() && std::ranges::any_of(file.key_columns, [&](const KeyColumn& key) {
-      const CsvColumn& column = file.header->get_columns()[key.column_index];
-      return column.name == name || (column.name.empty() && are_names_similar(column.header, name));
+    return std::ranges::any_of(file.key_columns, [&](const KeyColumn& key) {
+      return is_column_of(file.header->get_columns()[key.column_index], name);
     });
   };
   std::vector<Schema> schemas;
@@ -86,11 +91,13 @@ void ValidatedImport::match_legacy_run(const ImportStreams& streams) {
 }
 
 void ValidatedImport::match_earlier_ids(const ImportStreams& streams, const ImportRecords& records,
-                                        bool has_new_ids) {
+                                        EdgeProbe& edges, bool has_new_ids) {
   CsvOptions options = reading_->options;
   options.key_types = records.resolve_key_types(get_files().summarize_files());
-  if (records.get_unrecorded_run() && records.lacks_key_record(get_files().summarize_files()))
-    recover_key_types(streams, options);
+  if (records.get_unrecorded_run() && records.lacks_key_record(get_files().summarize_files()) &&
+      !recover_key_types(streams, options)) {
+    infer_key_types(records, edges, options);
+  }
   if (!options.key_types.empty()) {
     const Status status = catch_error(
         [&] { reading_ = std::make_unique<Reading>(*this, reading_->schema, std::move(options)); });
@@ -146,8 +153,8 @@ std::unique_ptr<ValidatedImport::Reading> ValidatedImport::find_loaded_reading(
   return reading && has_run(streams, reading->files) ? std::move(reading) : nullptr;
 }
 
-void ValidatedImport::recover_key_types(const ImportStreams& streams, CsvOptions& options) const {
-  if (has_run(streams, get_files())) return;
+bool ValidatedImport::recover_key_types(const ImportStreams& streams, CsvOptions& options) const {
+  if (has_run(streams, get_files())) return true;
   CsvOptions legacy_options = options;
   legacy_options.has_legacy_values = true;
   std::set<std::string> edge_types;
@@ -163,7 +170,41 @@ void ValidatedImport::recover_key_types(const ImportStreams& streams, CsvOptions
           options.key_types[column.name_hash] = column.type;
       }
       options.has_legacy_ids = true;
-      return;
+      return true;
+    }
+  }
+  return false;
+}
+
+void ValidatedImport::infer_key_types(const ImportRecords& records, EdgeProbe& edges,
+                                      CsvOptions& options) const {
+  const Schema& schema = reading_->schema;
+  for (const FileSummary& file : get_files().summarize_files()) {
+    const std::string& type = file.header->get_source().name;
+    for (const KeyColumn& key : file.key_columns) {
+      if (records.has_key_record(key)) continue;
+      const CsvColumn& column = file.header->get_columns()[key.column_index];
+      const auto& properties = schema.get_edge_type(schema.find_edge_type(type).value()).properties;
+      const auto dropped = std::ranges::find_if(properties, [&](const PropertyDefinition& entry) {
+        return entry.is_dropped && entry.type != ScalarType::kString &&
+               is_column_of(column, entry.former_name.name);
+      });
+      if (key.type == ScalarType::kString && dropped == properties.end()) continue;
+      // An import that hashed the column as its property's type also stored its values.
+      std::optional<bool> has_value = false;
+      if (find_property(properties, column.name) && !column.name.empty())
+        has_value = edges.has_edge(type, column.name);
+      if (has_value == true || edges.has_edge(type) == false) continue;
+      if (dropped != properties.end()) {
+        file.header->throw_at(
+            0, key.column_index,
+            fmt::format("version 0.3.0 may have hashed this column of --id-from as the dropped "
+                        "property {} or as text, and another type would store its rows twice; "
+                        "first repeat a command that it ran for this edge type, or pass --new-ids "
+                        "if none of its rows will be imported again",
+                        quote_text(dropped->former_name.name)));
+      }
+      if (has_value == false) options.key_types[key.name_hash] = ScalarType::kString;
     }
   }
 }

@@ -2,6 +2,7 @@
 // imports gave them. Errors are thrown as ErrorException.
 #pragma once
 
+#include "tools/import/edge_probe.h"
 #include "tools/import/import_records.h"
 
 namespace epochgraph {
@@ -23,7 +24,7 @@ class ValidatedImport {
   // Reads the ids as earlier imports did. With `has_new_ids`, a key column whose values lack its
   // recorded type keeps its own.
   void match_earlier_ids(const ImportStreams& streams, const ImportRecords& records,
-                         bool has_new_ids);
+                         EdgeProbe& edges, bool has_new_ids);
   // Set by match_earlier_ids if the files have a run only with the values of release 0.3.0.
   const std::optional<std::string>& get_legacy_fingerprint() const { return legacy_fingerprint_; }
   // Fails if a decimal id loses zeros without --exact-ids, because shards are not compared.
@@ -46,7 +47,10 @@ class ValidatedImport {
   std::unique_ptr<Reading> find_loaded_reading(const ImportStreams& streams, Schema schema,
                                                CsvOptions options) const;
   // Sets the key types under which release 0.3.0, which recorded none, has loaded the files.
-  void recover_key_types(const ImportStreams& streams, CsvOptions& options) const;
+  // Returns false if they match none of its runs.
+  bool recover_key_types(const ImportStreams& streams, CsvOptions& options) const;
+  // Sets those under which it has loaded other files, and fails if a drop has hidden one.
+  void infer_key_types(const ImportRecords& records, EdgeProbe& edges, CsvOptions& options) const;
   void match_id_formats(const ImportStreams& streams, const ImportRecords& records);
   // Fails at the first id column that has `format`.
   void refuse_id_format(IdFormat format, std::string_view message) const;

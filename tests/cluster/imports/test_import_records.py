@@ -1,15 +1,17 @@
 """A repeated file neither stores its edges twice nor adds to a sum again."""
 
 import copy
+import gzip
 import json
 from pathlib import Path
 
 import pytest
 
-from harness.client import wait_until
+from harness.client import Client, wait_until
 from harness.cluster import Cluster, run_command
 from harness.commands import kill_command_at_request
 from harness.events import suppress_node, upsert_edge
+from harness.import_tokens import ADMIN_TOKEN, start_cluster_with_tokens
 
 SUMMED_LABEL = {
     "id": "int",
@@ -59,19 +61,56 @@ def put_edge_properties(cluster: Cluster, directory: Path, properties: dict[str,
     run_command("schema", path, "--allow-data-loss", "--url", cluster.get_url())
 
 
+def append_run_of_release_030(client: Client) -> None:
+    """The id and the stream are those that 0.3.0 made of the first row of write_transfers."""
+    event = upsert_edge("SENT", ("A", 1), ("A", 2), at="2027-01-06T09:00:00Z")
+    client.append_events([event | {"id": 7344559402325784357}], "import-8aa344eedca3a8ec-run1-v2")
+
+
 @pytest.mark.parametrize(
     "properties", [{}, {"at": "timestamp", "amount": "float"}], ids=["drop", "add"]
 )
 def test_key_types_of_release_030_are_recovered(cluster: Cluster, tmp_path: Path, properties: dict):
-    """The id and the stream are those that 0.3.0 made of the file."""
-    event = upsert_edge("SENT", ("A", 1), ("A", 2), at="2027-01-06T09:00:00Z")
-    cluster.create_client().append_events(
-        [event | {"id": 7344559402325784357}], "import-8aa344eedca3a8ec-run1-v2"
-    )
+    append_run_of_release_030(cluster.create_client())
     put_edge_properties(cluster, tmp_path, properties)
     for row_count in [1, 2]:
         run_import(cluster, *write_transfers(tmp_path / "a.csv", row_count), *UTC)
         assert fetch_row(cluster, "MATCH ()-[s:SENT]->() RETURN count(s)") == [row_count]
+
+
+def test_key_of_release_030_outlives_a_new_property(cluster: Cluster, tmp_path: Path):
+    append_run_of_release_030(cluster.create_client())
+    put_edge_properties(cluster, tmp_path, {"at": "timestamp", "amount": "float"})
+    for row_count in [2, 1]:
+        run_import(cluster, *write_transfers(tmp_path / "a.csv", row_count), *UTC)
+        assert fetch_row(cluster, "MATCH ()-[s:SENT]->() RETURN count(s), sum(s.amount)") == [
+            2,
+            2.0,
+        ]
+
+
+@pytest.mark.parametrize("is_added_again", [False, True])
+def test_dropped_key_property_needs_a_command_of_release_030(
+    cluster: Cluster, tmp_path: Path, is_added_again: bool
+):
+    append_run_of_release_030(cluster.create_client())
+    put_edge_properties(cluster, tmp_path, {})
+    if is_added_again:
+        put_edge_properties(cluster, tmp_path, {"at": "timestamp"})
+    error = get_refusal(cluster, *write_transfers(tmp_path / "a.csv", 2), *UTC)
+    assert 'dropped property "at"' in error
+    for row_count in [1, 2]:
+        run_import(cluster, *write_transfers(tmp_path / "a.csv", row_count), *UTC)
+    assert fetch_row(cluster, "MATCH ()-[s:SENT]->() RETURN count(s)") == [2]
+
+
+def test_new_file_after_release_030_needs_no_query_role(start_cluster, monkeypatch, tmp_path: Path):
+    cluster = start_cluster_with_tokens(start_cluster, monkeypatch)
+    client = Client(cluster.create_client().address, token=ADMIN_TOKEN)
+    client.put_schema(SCHEMA)
+    append_run_of_release_030(client)
+    run_import(cluster, *write_transfers(tmp_path / "a.csv", 2), *UTC)
+    assert client.fetch_rows("MATCH ()-[s:SENT]->() RETURN count(s)") == [[2]]
 
 
 def test_key_columns_keep_their_types_through_schema_changes(cluster: Cluster, tmp_path: Path):
@@ -127,6 +166,30 @@ def test_file_adds_to_a_sum_once_per_run(cluster: Cluster, tmp_path: Path, first
     assert fetch_total() == 5 * 33
 
 
+def test_extended_or_compressed_file_adds_no_row_again(cluster: Cluster, tmp_path: Path):
+    def write_file(name: str, text: str) -> list[str]:
+        path = tmp_path / name
+        path.write_bytes(gzip.compress(text.encode()) if name.endswith(".gz") else text.encode())
+        return ["--nodes", f"A={path}"]
+
+    # It exceeds one read of the checksum, and lacks a final line break.
+    rows = "id,total\n" + "\n".join(["1,1"] * 70_000)
+    run_import(cluster, *write_file("a.csv.gz", rows))
+    other_file = write_file("b.csv", "id,total\n2,1\n")
+    assert "--run 2" in get_refusal(cluster, *other_file, *write_file("a.csv", rows))
+    for name in ["a.csv", "a.csv.gz"]:
+        assert "its first rows" in get_refusal(cluster, *write_file(name, rows + "\n1,7\n"))
+    assert fetch_row(cluster, "MATCH (a:A) RETURN sum(a.total)") == [70_000]
+
+    run_import(cluster, *other_file)
+    for _ in range(2):
+        run_import(cluster, *write_file("b.csv", "id,total\n2,1\n3,1\n"), "--run", 2)
+    # The first of these files ends inside a row of the second.
+    for text in ["id,total\n4,1", "id,total\n4,10"]:
+        run_import(cluster, *write_file("c.csv", text))
+    assert fetch_row(cluster, "MATCH (a:A) RETURN sum(a.total)") == [70_014]
+
+
 def test_file_loads_with_other_endpoint_columns(cluster: Cluster, tmp_path: Path):
     path = tmp_path / "a.csv"
     path.write_text("payer,payee,reference\n1,2,r\n")
@@ -174,6 +237,9 @@ def test_copy_of_an_export_knows_the_summed_files(cluster: Cluster, start_cluste
     target = start_cluster(partitions=1, replicas=1, sequencers=1, gateways=1, storage_nodes=1)
     run_import(target, "--from", tmp_path / "out")
     assert "--run 2" in get_refusal(target, "--nodes", f"A={path}")
+    extended_path = tmp_path / "b.csv"
+    extended_path.write_text(path.read_text() + "2,5\n")
+    assert "--run 2" in get_refusal(target, "--nodes", f"A={extended_path}")
     run_import(target, "--nodes", f"A={path}", "--run", 2)
     assert fetch_row(target, "MATCH (a:A) RETURN a.total") == [10]
 
