@@ -8,6 +8,12 @@
 
 **Options.** Testing only the preceding offset misses a removed message behind a marker. Refusing every compacted topic also refuses those whose recent part is intact.
 
-**Cost.** The `PUT` opens one more client and reads 16 offsets of each partition, and more behind markers. It also refuses if the removed record was in fact earlier, which nobody can know. A removed message with a later timestamp than a message that follows it is not detected.
+**Cost.** The `PUT` opens one more client and reads 16 offsets of each partition, and more behind markers. It also refuses if the removed record was in fact earlier, which nobody can know.
 
-**Test.** `test_start_time_passes_no_compacted_offset_that_may_be_later` in `tests/cluster/kafka/test_kafka_recovery.py`.
+**Open.** A removed message with a later timestamp than a message that follows it is not detected.
+
+**Proof.** Take the start time 10 and two logs, with the times 15, 1, 19 and 0, 1, 19. Once the broker has removed offset 0, both answer every fetch and every search by time alike, if it has also rewritten the segment's index, as compaction does.
+The `PUT` thus accepts both or refuses both. The second is any ordered topic that retention or compaction has ever shortened, so a refusal would end `timestamp` starts on ordinary topics.
+With `message.timestamp.type=LogAppendTime`, times are out of order only as far as the brokers' clocks differ.
+
+**Test.** `test_start_time_passes_no_compacted_offset_that_may_be_later` in `tests/cluster/kafka/test_kafka_recovery.py`. `tests/known_bugs/test_kafka.py` has the open case.

@@ -10,8 +10,25 @@
 A field that some element of a list has is present; testing each element halted at 4 of the 9,421 recorded results that 0.2.1 accepted.
 
 **Open.** The migrated text cannot express this rule, so it ends with the `PUT` or the `restore` of that text, whose `optional` reads are to be reviewed. A property of a renamed field stays unchanged, as in 0.2.1.
-The rare differences in computed nulls remain; no fix for them was tried.
 
 **Cost.** One more evaluation of each condition for a message that matches no entry.
 
-**Test.** `MessageThatLacksATestedFieldMustMatchAnEntry`; `GivesTheRecordedEventsOfTheLegacyLanguage` shows that valid messages of 0.2.1 stay valid. `tests/known_bugs/test_kafka_mapping.py` has an open case.
+**Test.** `MessageThatLacksATestedFieldMustMatchAnEntry`; `GivesTheRecordedEventsOfTheLegacyLanguage` shows that valid messages of 0.2.1 stay valid.
+
+## Computed nulls
+
+**Fix.** Two forms of a property now follow 0.2.1: a lookup whose key is an explicit null, and a quantifier over a path in which only some elements have the field. `ExplicitNullBesideAnAbsentFieldRemovesItsProperty` shows both.
+Their presence tests have a few more steps.
+
+`scripts/record-legacy-mappings` with the seeds 23 and 24 and 10,000 mappings each gave 632,092 valid results of 0.2.1. Those seeds did not guide the change.
+
+| Results that | Before | After |
+| --- | --- | --- |
+| Keep a value that 0.2.1 removed | 1,412 | 745 |
+| Remove a value that 0.2.1 kept | 4 | 4 |
+| Are invalid, because a condition lacks a field and no entry matches | 25 | 25 |
+
+**Failed attempt.** With the seeds 21 and 22, the rule for every quantifier kept 477 values instead of 577, but removed 3 that 0.2.1 kept. It is therefore limited to a `WHERE` without `AND`, `OR`, `CASE`, `coalesce` or an iteration.
+
+**Open.** The shortest remaining cases nest a selection from a list that the expression builds in `nullIf`, `coalesce` or `reduce`. 0.2.1 judged them by flags that one subexpression left for the next, which the presence tests do not have.
+Restoring its evaluator would be exact, but would bring back its [bugs](../design/mapping-absent-fields.md#migration). `tests/known_bugs/test_kafka_mapping.py` has one case.

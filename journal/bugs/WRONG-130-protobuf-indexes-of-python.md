@@ -6,12 +6,10 @@
 
 **Cause.** The fix of WRONG-93 inferred the producer's counting from the schema's form. Confluent's Python serializer counts a map's entry type however the schema was registered.
 
-**Fix.** `protobuf_counts_maps` decides. Without it, the decoder resolves the indexes both ways, and halts if they select two different messages; a map's entry type is no message. With `legacy_ids`, the default is the counting of 0.3.0.
+**Fix.** `protobuf_counts_maps` decides. Without it, the decoder resolves the indexes both ways, and halts if they select two different messages; a map's entry type is no message.
 
 **Options.** Choosing the type that parses would be a guess, since siblings often have the same wire types. Requiring the field for each such schema would halt sources whose messages have one reading.
 
-**Cost.** A new source halts once at such a message. The unreleased record of a name's value rules has two more bytes, with WRONG-132.
-
-**Open.** A source with `legacy_ids` and without the field still has WRONG-93 for a Java producer. It cannot be told from a Python producer, whose source would halt at the upgrade. `test_legacy_ids_read_the_nested_message_of_a_java_producer` is the expected failure.
+**Cost.** A source halts once at such a message. The unreleased record of a name's value rules has two more bytes, with WRONG-132.
 
 **Test.** `AmbiguousProtobufIndexesNeedARule`, `test_restored_source_keeps_its_value_rules`.

@@ -10,6 +10,9 @@
 
 **Open.** For the other array types and `varbit`, Debezium sends a null, with the same bytes as for a real null. No consumer can tell them apart; they need `REPLICA IDENTITY FULL`.
 
+**Proof.** Without it, `before` has at most the key. An update of another column beside a large unchanged array, and the same update that also sets the array to null, thus give one message, after the same earlier messages.
+Keeping the property is wrong for the second, and removing it for the first. A halt would also stop at each update of a row whose array is null.
+
 **Cost.** One more name to compare for each nested object that a mapping reads.
 
 **Test.** `EveryFormOfThePlaceholderEndsARead`. `tests/known_bugs/test_kafka_mapping.py` has the open case.

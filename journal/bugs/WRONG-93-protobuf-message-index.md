@@ -11,6 +11,7 @@
 **Options.** Maven Central does not serve Confluent's Java serializer, so it was not run. Four versions of its `ProtobufSchema.toMessageIndexes` were read: each counts the messages of the parsed text.
 The newest skips declared entries when it normalizes a schema.
 
-**Cost.** The Python serializer counts the entry types for a text too, so the source must now say which applies (WRONG-130). With `legacy_ids` and without `protobuf_counts_maps`, this bug remains.
+**Cost.** The Python serializer counts the entry types for a text too, so the source must now say which applies (WRONG-130). That includes a source with `legacy_ids`, which at first kept the counting of 0.3.0.
+An existing source of a Python producer therefore halts once if a message has two readings, and the field needs cluster version 5. Other messages are read without it.
 
-**Test.** `ProtobufIndexesCountTheDeclaredMessages`, `ProtobufEqualsItsLibrary`.
+**Test.** `ProtobufIndexesCountTheDeclaredMessages`, `ProtobufEqualsItsLibrary`, `test_legacy_source_halts_at_ambiguous_indexes`.

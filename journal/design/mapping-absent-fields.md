@@ -37,7 +37,7 @@ Wrapping every comparison in `unchecked` would have been simpler, but `"500" > 1
 
 The first 26 came from a field of a null inside a `coalesce`, and from selections that 0.2.1 judged by all members; the migration now keeps those values too.
 In the last three, a filter selects an element whose field is an explicit null, or no element, and another element lacks a field: the area of LOSS-78 and LOSS-83.
-The shortest kept cases are a lookup with a null key beside an absent member, and a quantifier that is null because only some elements have a field.
+[R39](../bugs/R39-migrated-condition-skips-message.md#computed-nulls) has since halved the kept values.
 
 **Cost.** A migrated `when` skips a message that lacks its field, which 0.2.1 reported if no entry matched. The status therefore asks for a review. A renamed optional field (LOSS-19) stays undetectable; only the match counter shows it.
 

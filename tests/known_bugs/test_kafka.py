@@ -3,6 +3,7 @@
 import pytest
 
 from cluster.kafka.test_kafka_protocol import broker, cluster, source  # noqa: F401
+from cluster.kafka.test_kafka_recovery import START_MS, make_timed_log
 from harness.events import upsert_node
 from harness.kafka_source import Source
 from harness.scripted_broker import PartitionLog, ScriptedBroker
@@ -22,3 +23,14 @@ def test_renamed_optional_field_is_noticed(
         "halt or end of the topic",
     )
     assert status["state"] == "halted"
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="LOSS-94")
+def test_start_time_passes_no_removed_message_that_was_out_of_order(
+    broker: ScriptedBroker, source: Source  # noqa: F811
+) -> None:
+    log = make_timed_log([START_MS + 5, START_MS - 9, START_MS + 9], 0)
+    log.batches[0] = b""
+    broker.cleanup_policy = "compact"
+    broker.partitions.append(log)
+    assert source.send_definition(start={"timestamp": START_MS}).status == 400

@@ -110,28 +110,6 @@ def test_avro_field_renamed_without_an_alias_is_noticed(
     assert wait_for_first_message(source)["state"] == "halted"
 
 
-@expect_failure("WRONG-93")
-def test_legacy_ids_read_the_nested_message_of_a_java_producer(
-    client: Client, kafka, registry  # noqa: F811
-) -> None:
-    schema = """syntax = "proto3"; message P { map<string, string> tags = 1;
-        message A { int32 id = 1; int32 size = 2; } message B { int32 size = 1; int32 id = 2; } }"""
-    registry.responses["/schemas/ids/1"] = {"schemaType": "PROTOBUF", "schema": schema}
-    kafka.create_topic("items", 1)
-    # B(size=5, id=7), with the message indexes [0, 1] of Confluent's Java serializer.
-    kafka.produce_messages("items", 0, [bytes([0, 0, 0, 0, 1, 4, 0, 2, 8, 5, 16, 7])])
-    source = Source(client, "items", kafka.brokers)
-    url = f"http://127.0.0.1:{registry.server_port}"
-    source.put_definition(
-        schema_registry={"url": url, "username": "scorer", "password": PASSWORD},
-        value_format="protobuf",
-        legacy_ids=True,
-        mapping=[upsert_node(("Item", "toString(value.id)"))],
-    )
-    status = wait_for_first_message(source)
-    assert status["halt"] or client.fetch_rows("MATCH (n:Item) RETURN n.id") == [["7"]]
-
-
 @expect_failure("R39")
 def test_migrated_null_removes_its_property(tmp_path: Path, kafka) -> None:  # noqa: F811
     """Without one node, the cluster stays at version 3, and takes the language of 0.2.1."""
@@ -146,9 +124,9 @@ def test_migrated_null_removes_its_property(tmp_path: Path, kafka) -> None:  # n
             "readiness",
         )
         client = cluster.create_client()
-        entry = upsert_node(("Account", 1), n="{a: 1, b: value.absent}[value.kind]")
+        entry = upsert_node(("Account", 1), n="nullIf(value.kind, head([i IN value.items | i.a]))")
         Source(client, "items", kafka.brokers).put_definition(mapping=[entry])
-        result = preview_message(client, None, {"value": {"kind": None}})
+        result = preview_message(client, None, {"value": {"kind": None, "items": [{}]}})
     finally:
         cluster.stop_nodes()
         cluster.port_lock.close()

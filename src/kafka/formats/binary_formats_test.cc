@@ -404,6 +404,10 @@ TEST_F(BinaryFormatTest, AmbiguousProtobufIndexesNeedARule) {
   EXPECT_EQ(decode_nested(1), R"({"a":0})");
   rules_ = {};
   const PrecisionScope scope(ValuePrecision::kLegacy);
+  EXPECT_THAT(decode_nested(1), MatchesRegex("unskippable.*protobuf_counts_maps.*"));
+  EXPECT_EQ(decode_nested(0), R"({"a":0})");
+  EXPECT_EQ(decode_nested(2), R"({"b":0})");
+  rules_.counts_map_entries = true;
   EXPECT_EQ(decode_nested(1), R"({"a":0})");
   rules_.counts_map_entries = false;
   EXPECT_EQ(decode_nested(1), R"({"b":0})");

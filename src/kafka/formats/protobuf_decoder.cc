@@ -312,10 +312,8 @@ class ProtobufDecoder final : public SchemaDecoder {
   // Removes the message indexes from `bytes`. Serializers differ in whether those count maps.
   const protobuf::Descriptor& read_message_type(std::string_view& bytes,
                                                 std::optional<bool> counts_map_entries) const {
-    // Release 0.3.0 counted them.
-    IndexedType selected =
-        resolve_indexes(bytes, counts_map_entries.value_or(!has_exact_precision()));
-    if (!counts_map_entries && has_exact_precision()) {
+    IndexedType selected = resolve_indexes(bytes, counts_map_entries.value_or(false));
+    if (!counts_map_entries) {
       const IndexedType alternative = resolve_indexes(bytes, true);
       // No producer sends the entry of a map as a message.
       if (alternative.type != nullptr && alternative.type != selected.type &&

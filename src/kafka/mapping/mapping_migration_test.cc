@@ -83,6 +83,18 @@ TEST_F(MappingMigrationTest, MessageThatLacksATestedFieldMustMatchAnEntry) {
             R"({"op":"noop"})");
 }
 
+TEST_F(MappingMigrationTest, ExplicitNullBesideAnAbsentFieldRemovesItsProperty) {
+  constexpr const char* kLookup = "{a: 'x', b: value.b}[value.kind]";
+  EXPECT_EQ(evaluate_text(kLookup, {{}, R"({"kind": null})"}), "null");
+  for (const char* value : {R"({"kind": "b"})", R"({"b": "y"})"})
+    EXPECT_EQ(evaluate_text(kLookup, {{}, value}), "omitted") << value;
+  constexpr const char* kQuantifier = "toString(any(item IN value WHERE item.a > 1))";
+  for (const char* value : {R"([{"b": 1}, {"a": null}])", R"([{"b": 1}, {"a": 1}])"})
+    EXPECT_EQ(evaluate_text(kQuantifier, {{}, value}), "null") << value;
+  for (const char* value : {R"([{"b": 1}])", R"([{"b": 1}, null])"})
+    EXPECT_EQ(evaluate_text(kQuantifier, {{}, value}), "omitted") << value;
+}
+
 TEST_F(MappingMigrationTest, ChecksTheTimeUnitOnlyOfATtlProperty) {
   auto catalog = std::make_shared<Catalog>();
   catalog->schema = *parse_schema_json(R"({"nodes": {"A": {"id": "int"}}, "edges": {"E": {

@@ -149,7 +149,8 @@ class Translator {
     const bool is_strict = role != ExpressionRole::kCondition && requires_all_fields(root_);
     TranslatedExpression result{translate_value(root_, is_strict)};
     if (role == ExpressionRole::kCondition || role == ExpressionRole::kId) return result;
-    accepts_any_element_ = role == ExpressionRole::kConditionPresence;
+    is_property_ = role == ExpressionRole::kProperty;
+    accepts_any_element_ = !is_property_;
     remaining_bytes_ = kMaxPresenceTestGrowth * (INT64_MAX - remaining_bytes_);
     Result<Syntax> test = catch_error([&] { return test_value_or_presence(root_); });
     if (!test) {
@@ -240,7 +241,8 @@ class Translator {
     Syntax test = make_true();
     if (expression.kind == SyntaxKind::kListComprehension ||
         expression.kind == SyntaxKind::kQuantifier) {
-      test = test_iteration(expression);
+      test = is_property_ && is_plain_quantifier(expression) ? test_quantifier(expression)
+                                                             : test_iteration(expression);
     } else {
       for (const Syntax& operand : operands)
         test = make_and(std::move(test), test_presence(operand));
@@ -274,11 +276,15 @@ class Translator {
       if (root->operands.size() > 1)
         test = make_and(std::move(test), test_presence(root->operands[1]));
     }
-    if (accepts_any_element_ && root->kind == SyntaxKind::kVariable && !is_message_variable(*root))
+    const bool accepts_other_element =
+        accepts_any_element_ && root->kind == SyntaxKind::kVariable && !is_message_variable(*root);
+    if (accepts_other_element && !is_property_)
       return make_and(std::move(test), test_any_element(path, root->name));
     if (!is_message_variable(*root)) test = make_and(std::move(test), test_presence(*root));
     Syntax has_path = translate_value(path);
     has_path.name = kHasFunction;
+    if (accepts_other_element)
+      has_path = make_or(std::move(has_path), test_any_element(path, root->name));
     // An element past the end of a list is null, although has() is false for it.
     if (is_member_access(*root)) {
       has_path = make_or(make_null_test(translate_value(*root), UnaryOperator::kIsNull),
@@ -295,10 +301,12 @@ class Translator {
     if (list == nullptr || contains_node(*list, [&](const Syntax& node) {
           return node.kind == SyntaxKind::kVariable && node.name == name;
         })) {
-      return make_true();
+      return make_constant(Value::make_bool(!is_property_));
     }
     Syntax has_path = translate_value(path);
     has_path.name = kHasFunction;
+    // has() is also true for a field of a null.
+    if (is_property_) has_path = make_and(test_non_null(path.operands[0]), std::move(has_path));
     Syntax test =
         make_node(SyntaxKind::kQuantifier, name, translate_value(*list), std::move(has_path));
     test.quantifier = Quantifier::kAny;
@@ -328,6 +336,12 @@ class Translator {
     Syntax selected = translate_value(selection);
     (is_call_of(selected, kOptionalFunction) ? selected.operands[0] : selected).operands[0] =
         std::move(member_tests);
+    // No member affects the result of a null key.
+    if (is_property_ && selection.operands.size() > 1 && !is_constant(selection.operands[1])) {
+      collection_test =
+          make_or(make_null_test(translate_value(selection.operands[1]), UnaryOperator::kIsNull),
+                  std::move(collection_test));
+    }
     return make_and(std::move(test),
                     make_call("coalesce", std::move(selected), std::move(collection_test)));
   }
@@ -348,6 +362,33 @@ class Translator {
                                     translate_value(operands[0]), std::move(element_test));
     return make_and(test_presence(operands[0]),
                     make_call("coalesce", std::move(all_elements), make_true()));
+  }
+
+  // True if its list is a path, and any null operand makes its WHERE null.
+  bool is_plain_quantifier(const Syntax& expression) const {
+    return expression.kind == SyntaxKind::kQuantifier && locals_.empty() &&
+           requires_all_fields(expression.operands[0]) &&
+           !contains_node(expression.operands[1], [](const Syntax& node) {
+             return is_logical_operation(node) || is_iteration(node) || is_case(node) ||
+                    is_call_of(node, "coalesce");
+           });
+  }
+
+  // A field that only some elements have is present, provided that one element decides the WHERE
+  // or has an explicit null.
+  Syntax test_quantifier(const Syntax& quantifier) {
+    accepts_any_element_ = true;
+    Syntax has_all_fields = test_iteration(quantifier);
+    accepts_any_element_ = false;
+    locals_.push_back({quantifier.name, make_true(), quantifier.operands.data()});
+    Syntax element_test = test_value_or_presence(quantifier.operands[1]);
+    locals_.pop_back();
+    Syntax has_element =
+        make_node(SyntaxKind::kQuantifier, quantifier.name, translate_value(quantifier.operands[0]),
+                  std::move(element_test));
+    has_element.quantifier = Quantifier::kAny;
+    return make_and(std::move(has_all_fields),
+                    make_call("coalesce", std::move(has_element), make_true()));
   }
 
   // Reduces pairs of the accumulator and its presence test.
@@ -484,6 +525,7 @@ class Translator {
   const ExemptExpressions exempt_;
   const bool depends_on_all_members_;
   const bool has_iteration_;
+  bool is_property_ = false;
   bool accepts_any_element_ = false;
   std::vector<LocalVariable> locals_;  // The innermost is last.
   std::int64_t remaining_bytes_ = INT64_MAX;

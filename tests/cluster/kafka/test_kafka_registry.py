@@ -135,6 +135,31 @@ def test_fault_of_a_schema_is_never_skipped(start_cluster, kafka, registry) -> N
     wait_until(lambda: fetch_person_ids(client) == [1, 2, 4], "all readable messages")
 
 
+def test_legacy_source_halts_at_ambiguous_indexes(start_cluster, kafka, registry):  # noqa: F811
+    client = start_cluster(partitions=1, replicas=1).create_client()
+    client.put_schema(SCHEMA)
+    schema = """syntax = "proto3"; message P { map<string, string> tags = 1;
+        message A { int32 id = 1; int32 size = 2; } message B { int32 size = 1; int32 id = 2; } }"""
+    registry.responses["/schemas/ids/1"] = {"schemaType": "PROTOBUF", "schema": schema}
+    kafka.create_topic("people", 1)
+    # B(size=5, id=7), with the message indexes [0, 1] of Confluent's Java serializer.
+    kafka.produce_messages("people", 0, [bytes([0, 0, 0, 0, 1, 4, 0, 2, 8, 5, 16, 7])])
+    source = Source(client, "people", kafka.brokers)
+    url = f"http://127.0.0.1:{registry.server_port}"
+    definition = {
+        "schema_registry": {"url": url, "username": "scorer", "password": PASSWORD},
+        "value_format": "protobuf",
+        "legacy_ids": True,
+        "on_invalid": "skip",
+        "mapping": [upsert_node(("Person", "value.id"))],
+    }
+    source.put_definition(**definition)
+    source.wait_for_state("halted", "protobuf_counts_maps")
+    source.put_definition(**definition, protobuf_counts_maps=False)
+    source.wait_for_offsets([1])
+    assert fetch_person_ids(client) == [7]
+
+
 @pytest.mark.parametrize("registry", ["127.0.0.3"], indirect=True)
 def test_source_tries_each_address(
     start_cluster, kafka, registry, tmp_path: Path  # noqa: F811
