@@ -50,6 +50,20 @@ def test_steady_reader_of_a_large_result_is_not_closed(start_cluster: Callable) 
     assert len(response.read()) == remaining_bytes
 
 
+def test_query_ends_when_its_client_disconnects(start_cluster: Callable) -> None:
+    cluster = start_cluster({"worker_threads": 1}, partitions=1, replicas=1, sequencers=1)
+    client = cluster.create_client()
+
+    def list_running_queries() -> list[dict]:
+        return client.send_request("GET", "/v1/running-queries").get_success_body()["queries"]
+
+    with contextlib.closing(cluster.create_client().connection) as connection:
+        request = {"query": "RETURN 1", "min_epoch": 10**12, "timeout_ms": 3_600_000}
+        connection.request("POST", "/v1/query", json.dumps(request))
+        wait_until(list_running_queries, "a pending query")
+    wait_until(lambda: not list_running_queries(), "the query's cancellation")
+
+
 def test_stopping_gateway_waits_until_the_response_is_delivered(start_cluster: Callable) -> None:
     settings = {"shutdown_delay_ms": 0, "shutdown_timeout_ms": 600_000}
     cluster = start_cluster(settings, partitions=1, replicas=1)

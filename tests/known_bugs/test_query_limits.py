@@ -46,16 +46,6 @@ def test_request_with_shared_parameters_throttles_no_other(start_small_cluster) 
     reply.get_success_body()
 
 
-@expect_bug("CRASH-103")
-def test_query_ends_when_its_client_disconnects(start_small_cluster) -> None:
-    cluster = start_small_cluster()
-    with keep_request_pending(cluster, {"queries": [{"query": "RETURN 1"}]}):
-        pass
-    time.sleep(2)
-    if queries := list_running_queries(cluster):
-        raise BugIsPresent(queries)
-
-
 @expect_bug("CRASH-96")
 def test_planning_stays_within_max_memory_bytes(start_small_cluster) -> None:
     max_memory_bytes = 16 << 20

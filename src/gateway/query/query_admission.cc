@@ -105,12 +105,24 @@ void QueryAdmission::release_request(std::size_t statement_count, std::size_t in
       "a request of {} bytes releases more than is pending", input_bytes);
 }
 
-bool QueryAdmission::is_queue_too_slow(Duration timeout, MonotonicTime now) const {
-  return runner_.get_queue_delay(CostClass::kCheap, now) > timeout / kQueueDelayDivisor;
+bool QueryAdmission::try_refuse_request(Duration timeout, MonotonicTime now) {
+  if (!is_overloaded(timeout, now)) return false;
+  record_arrival(timeout, /*is_refused=*/true, now);
+  return true;
+}
+
+bool QueryAdmission::is_overloaded(Duration timeout, MonotonicTime now) const {
+  return runner_.get_load_shedder().is_limit_exceeded(runner_.get_unfinished_count(), timeout) ||
+         runner_.get_queue_delay(CostClass::kCheap, now) > timeout / kQueueDelayDivisor;
+}
+
+void QueryAdmission::record_arrival(Duration timeout, bool is_refused, MonotonicTime now) {
+  runner_.get_load_shedder().record_arrival(runner_.get_unfinished_count(), timeout, is_refused,
+                                            now);
 }
 
 Status QueryAdmission::check_request(const QueryRequest& input, std::size_t input_bytes,
-                                     MonotonicTime now) const {
+                                     MonotonicTime now) {
   const QueryOptions& options = input.options;
   if (options.at_epoch &&
       (options.min_epoch || options.max_staleness || !options.min_positions.empty())) {
@@ -132,6 +144,15 @@ Status QueryAdmission::check_request(const QueryRequest& input, std::size_t inpu
   }
   const Duration max_delay =
       options.timeout / (may_wait_for_epoch(input) ? kBurstDelayDivisor : kQueueDelayDivisor);
+  // The present load says little about a request that first waits; see reserve_capacity.
+  if (!may_wait_for_epoch(input)) {
+    if (try_refuse_request(options.timeout, now)) {
+      return make_error(ErrorCode::kThrottled,
+                        "overloaded: {} unfinished queries are too many for a timeout of {} ms",
+                        runner_.get_unfinished_count(), convert_to_milliseconds(options.timeout));
+    }
+    record_arrival(options.timeout, /*is_refused=*/false, now);
+  }
   // Without load, the statements' costs make no difference.
   if (runner_.get_queued_count() == 0 &&
       check_load(CostClass::kUnknown, max_delay, input_bytes, now))

@@ -27,13 +27,15 @@ class QueryAdmission {
   Status admit_request(const QueryRequest& input, std::size_t input_bytes, bool has_memory_grant,
                        MonotonicTime now);
   void release_request(std::size_t statement_count, std::size_t input_bytes);
-  // Whether the queue's delay alone rules out even a cheap request with this `timeout`.
-  bool is_queue_too_slow(Duration timeout, MonotonicTime now) const;
+  // Returns true, and counts a refusal, if the load rules out even a cheap request with `timeout`.
+  bool try_refuse_request(Duration timeout, MonotonicTime now);
   // Of this event loop.
   std::int64_t get_pending_count() const { return pending_statement_count_.get_own_amount(); }
 
  private:
-  Status check_request(const QueryRequest& input, std::size_t input_bytes, MonotonicTime now) const;
+  Status check_request(const QueryRequest& input, std::size_t input_bytes, MonotonicTime now);
+  bool is_overloaded(Duration timeout, MonotonicTime now) const;
+  void record_arrival(Duration timeout, bool is_refused, MonotonicTime now);
   Status check_load(CostClass cost, Duration max_delay, std::size_t input_bytes,
                     MonotonicTime now) const;
   // For a request that may wait for an epoch. Adds its statements to the projected queues.

@@ -1,6 +1,7 @@
 #include <gmock/gmock.h>
 
 #include "gateway/fake_cluster.h"
+#include "gateway/query/session.h"
 #include "model/schema_json.h"
 #include "query/plan/plan_compiler.h"
 
@@ -455,6 +456,15 @@ TEST_F(QueryCoordinatorTest, ListsAndCancelsAScan) {
   gateway.cancel_query(queries[0].id, [](bool is_found) { EXPECT_TRUE(is_found); });
   EXPECT_EQ(get_error(*outcome.result).code, ErrorCode::kCancelled);
   gateway.cancel_query(queries[0].id, [](bool is_found) { EXPECT_FALSE(is_found); });
+}
+
+TEST_F(QueryCoordinatorTest, CancelsOnlyTheLongQueriesOfAClientWhoseInputHasEnded) {
+  session->set_input_end_flag(std::make_shared<std::atomic<bool>>(true));
+  auto& first = send_query(kStorageQuery, {.timeout = 300ms});
+  auto& second = send_query(kStorageQuery, {.timeout = 1h});
+  EXPECT_EQ(get_error(second.wait_for_result(cluster)).code, ErrorCode::kCancelled);
+  EXPECT_NEAR(second.elapsed / 1ms, 1000, 5);
+  EXPECT_THAT(get_error(*first.result).message, HasSubstr("timeout"));
 }
 
 TEST_F(QueryCoordinatorTest, CancelsTheQueriesOfADisconnectedClient) {

@@ -2,7 +2,9 @@
 #pragma once
 
 #include <algorithm>
+#include <atomic>
 #include <cstdint>
+#include <memory>
 
 #include "base/check.h"
 #include "base/ids.h"
@@ -66,6 +68,12 @@ class Session {
 
   bool is_closed() const { return is_closed_; }
   void mark_closed() { is_closed_ = true; }
+  // Whether the client has closed the connection, or only its output. TCP does not tell which.
+  bool has_input_ended() const { return input_end_flag_ && *input_end_flag_; }
+  bool has_input_end_flag() const { return input_end_flag_ != nullptr; }
+  void set_input_end_flag(std::shared_ptr<const std::atomic<bool>> flag) {
+    input_end_flag_ = std::move(flag);
+  }
 
  private:
   Epoch reported_epoch_;
@@ -76,6 +84,7 @@ class Session {
   std::uint64_t blocked_pass_ = 0;
   std::uint64_t last_request_id_ = 0;
   Duration last_timeout_{};
+  std::shared_ptr<const std::atomic<bool>> input_end_flag_;
   bool needs_synchronization_ = false;
   bool is_pooled_ = false;
   bool is_closed_ = false;

@@ -66,6 +66,12 @@ std::int64_t StatementRunner::get_count(Phase phase) const {
   return count;
 }
 
+std::int64_t StatementRunner::get_unfinished_count() const {
+  const Admission& admission = admissions_[static_cast<int>(CostClass::kCheap)];
+  return admission.get_count(Phase::kQueued) + admission.get_count(Phase::kInteractive) +
+         retained_slot_count_;
+}
+
 bool StatementRunner::has_free_slot(CostClass cost) const {
   const std::int64_t limit = concurrency_limit_.get_limit();
   const std::int64_t count = admissions_[static_cast<int>(cost)].get_count(Phase::kInteractive);
@@ -321,8 +327,10 @@ void StatementRunner::cancel_statement(std::uint64_t id) {
 
 void StatementRunner::record_execution(const Run& run, MonotonicTime now) {
   if (run.phase != Phase::kInteractive) return;
-  concurrency_limit_.record_execution(now - run.start_time, run.task.deadline - run.queue_time,
-                                      now);
+  const Duration timeout = run.task.deadline - run.queue_time;
+  concurrency_limit_.record_execution(now - run.start_time, timeout, now);
+  if (run.predicted_cost == CostClass::kCheap)
+    load_shedder_.record_execution(now - run.queue_time, timeout);
 }
 
 void StatementRunner::cancel_reads(Run& run) {

@@ -29,6 +29,7 @@
 #include <vector>
 
 #include "base/shared_counter.h"
+#include "gateway/query/load_shedder.h"
 #include "gateway/query/plan_costs.h"
 #include "gateway/query/projected_queue.h"
 #include "gateway/query/query_types.h"
@@ -75,6 +76,10 @@ class StatementRunner final : private ReadListener {
   // How long a new statement would wait for a slot; zero for an expensive one.
   Duration get_queue_delay(CostClass cost, MonotonicTime now) const;
   ProjectedQueue& get_projected_queue(CostClass cost) { return get_admission(cost).projection; }
+  // Of CostClass::kCheap.
+  LoadShedder& get_load_shedder() { return load_shedder_; }
+  // The cheap statements that are queued, or that have or retain a slot.
+  std::int64_t get_unfinished_count() const;
 
   // Whether this iteration of the loop has lasted so long that I/O handlers only queue their work.
   bool is_iteration_full(MonotonicTime now) const;
@@ -186,6 +191,7 @@ class StatementRunner final : private ReadListener {
   PlanCosts plan_costs_;
   std::array<Admission, 4> admissions_;   // Indexed by CostClass.
   std::int64_t retained_slot_count_ = 0;  // Of CostClass::kCheap; see RequestSlots.
+  LoadShedder load_shedder_;
   SharedCounter low_running_count_;
   // Both may hold the ids of statements that have ended.
   std::deque<ReadyRun> ready_runs_;  // Their replies arrived in a full iteration.

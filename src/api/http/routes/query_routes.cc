@@ -110,6 +110,8 @@ class QueryHandler {
       return responder.send_error(make_error(
           ErrorCode::kInvalidRequest, "query options belong in the JSON body, not in the URL"));
     }
+    if (!call.session->has_input_end_flag())
+      call.session->set_input_end_flag(responder.get_input_end_flag());
     QueryRequest request{.session = call.session,
                          .is_label_always_reported = is_batch,
                          .arrival_time = call.request.arrival_time};
@@ -200,9 +202,8 @@ class QueryHandler {
 
   QueryFrontend& frontend_;
   QueryBufferUsage& usage_;
-  const HttpResponse overload_response_ = make_error_response(
-      make_error(ErrorCode::kThrottled,
-                 "overloaded: queries wait longer than an eighth of timeout_ms to start"));
+  const HttpResponse overload_response_ = make_error_response(make_error(
+      ErrorCode::kThrottled, "overloaded: the unfinished queries are too many for timeout_ms"));
   QueryRequestParser parser_;
   std::string buffer_;
 };

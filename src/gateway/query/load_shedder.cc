@@ -1,0 +1,119 @@
+#include "gateway/query/load_shedder.h"
+
+#include <algorithm>
+
+namespace epochgraph {
+namespace {
+
+// As shares of the timeout: the mean latency that the limit keeps, and that of a slow window.
+constexpr double kTargetLatencyRatio = 1.0 / 10;
+constexpr double kSlowLatencyRatio = 1.0 / 6;
+constexpr Duration kMinWindowDuration = 100ms;
+constexpr double kMinWindowArrivalCount = 16;
+// A longer window contains a stall or a pause in the load.
+constexpr Duration kMaxWindowDuration = 400ms;
+// The limit applies after this many consecutive slow windows with this share of failures.
+constexpr int kActivationWindowCount = 3;
+constexpr double kActivationFailureRatio = 1.0 / 64;
+// The limit is relaxed below this share of refusals, or of the throughput before its activation.
+constexpr double kMinRefusalRatio = 1.0 / 8;
+constexpr double kMinThroughputRatio = 0.7;
+constexpr double kTighteningFactor = 0.6;
+constexpr double kRelaxationFactor = 1.2;
+constexpr int kMaxRelaxationCount = 6;
+// A limit that is lifted this soon, while the windows are slow, is tried again ever less often.
+constexpr Duration kTrialDuration = 3s;
+constexpr Duration kBackoffUnit = 1s;
+constexpr int kMaxFailedTrialCount = 6;
+
+double count_seconds(Duration duration) { return std::chrono::duration<double>(duration).count(); }
+
+}  // namespace
+
+double LoadShedder::Window::compute_failure_ratio() const {
+  // Unless most statements are slow, a timeout is due to the statement itself.
+  return refusal_count / arrival_count +
+         (2 * slow_count > execution_count ? timeout_count / execution_count : 0);
+}
+
+double LoadShedder::compute_limit(Duration timeout) const {
+  return std::max(min_limit_, throughput_ * count_seconds(timeout) * kTargetLatencyRatio);
+}
+
+void LoadShedder::record_arrival(std::int64_t statement_count, Duration timeout, bool is_refused,
+                                 MonotonicTime now) {
+  const auto count = static_cast<double>(statement_count);
+  ++window_.arrival_count;
+  if (is_refused) ++window_.refusal_count;
+  if (is_active_ && 4 * count <= compute_limit(timeout)) ++window_.idle_arrival_count;
+  window_.statement_count_sum += count;
+  window_.required_throughput_sum += count / count_seconds(std::max<Duration>(timeout, 1ms));
+  const Duration duration = now - window_.start_time;
+  if (duration > kMaxWindowDuration ||
+      (duration >= kMinWindowDuration && window_.arrival_count >= kMinWindowArrivalCount)) {
+    finish_window(now);
+  }
+}
+
+void LoadShedder::record_execution(Duration elapsed, Duration timeout) {
+  ++window_.execution_count;
+  if (elapsed > timeout / 4) ++window_.slow_count;
+  // Deadline timers fire slightly early.
+  if (elapsed > timeout - timeout / 16) ++window_.timeout_count;
+}
+
+void LoadShedder::finish_window(MonotonicTime now) {
+  const Duration duration = now - window_.start_time;
+  const double throughput =
+      (window_.execution_count - window_.timeout_count) / count_seconds(duration);
+  const bool is_slow =
+      duration <= kMaxWindowDuration &&
+      window_.required_throughput_sum / window_.arrival_count > kSlowLatencyRatio * throughput;
+  is_active_ ? update_limit(is_slow, throughput, now) : update_activation(is_slow, throughput, now);
+  window_ = {.start_time = now};
+}
+
+void LoadShedder::update_activation(bool is_slow, double throughput, MonotonicTime now) {
+  slow_window_count_ = is_slow ? std::min(slow_window_count_ + 1, kActivationWindowCount) : 0;
+  if (!is_slow) return;
+  throughput_ += (throughput - throughput_) / slow_window_count_;
+  failure_ratio_ += (window_.compute_failure_ratio() - failure_ratio_) / slow_window_count_;
+  if (slow_window_count_ < kActivationWindowCount || failure_ratio_ < kActivationFailureRatio ||
+      now < earliest_activation_time_) {
+    return;
+  }
+  is_active_ = true;
+  activation_time_ = now;
+  initial_throughput_ = throughput_;
+  min_limit_ = kTighteningFactor * window_.get_mean_statement_count();
+  slow_window_count_ = relaxation_count_ = 0;
+}
+
+void LoadShedder::update_limit(bool is_slow, double throughput, MonotonicTime now) {
+  throughput_ += (throughput - throughput_) / 4;
+  // Random arrivals below the capacity also reach a low limit, but more often find few statements.
+  const bool has_many_refusals =
+      window_.refusal_count >
+      std::max(kMinRefusalRatio * window_.arrival_count, window_.idle_arrival_count);
+  const Duration duration = now - window_.start_time;
+  const bool is_overloaded = is_slow || (has_many_refusals && duration <= kMaxWindowDuration);
+  if (is_overloaded &&
+      std::max(throughput, throughput_) >= kMinThroughputRatio * initial_throughput_) {
+    min_limit_ *= kTighteningFactor;
+    relaxation_count_ = std::max(relaxation_count_ - 1, 0);
+    return;
+  }
+  min_limit_ = kRelaxationFactor * std::max(min_limit_, window_.get_mean_statement_count());
+  // A long window counts as several, so that an idle period ends the limit.
+  const std::int64_t window_count = duration / kMinWindowDuration;
+  relaxation_count_ += static_cast<int>(std::min<std::int64_t>(window_count, kMaxRelaxationCount));
+  if (relaxation_count_ < kMaxRelaxationCount) return;
+  is_active_ = false;
+  const bool is_failed_trial = is_slow && now - activation_time_ < kTrialDuration;
+  earliest_activation_time_ =
+      now + (is_failed_trial ? kBackoffUnit * ((1 << failed_trial_count_) - 1) : Duration());
+  failed_trial_count_ =
+      is_failed_trial ? std::min(failed_trial_count_ + 1, kMaxFailedTrialCount - 1) : 0;
+}
+
+}  // namespace epochgraph

@@ -1,0 +1,143 @@
+#include "gateway/query/load_shedder.h"
+
+#include <gtest/gtest.h>
+
+#include <cmath>
+#include <map>
+#include <random>
+
+namespace epochgraph {
+namespace {
+
+constexpr Duration kTimeout = 200ms;
+
+struct RunCounts {
+  double request_count = 0;
+  double failure_count = 0;
+  double shed_count = 0;    // Refused by the LoadShedder.
+  double timely_count = 0;  // Answered within a quarter of the timeout.
+};
+
+// Poisson arrivals at one first-in, first-out server, with a network delay behind it.
+class LoadShedderTest : public testing::Test {
+ protected:
+  RunCounts run_load(double request_rate, Duration duration) {
+    RunCounts counts;
+    for (const MonotonicTime end_time = now + duration; now < end_time;) {
+      now += draw_interval(request_rate);
+      for (; !latencies.empty() && latencies.begin()->first <= now;
+           latencies.erase(latencies.begin())) {
+        for (int index = 0; index < statements_per_request; ++index)
+          shedder.record_execution(latencies.begin()->second, kTimeout);
+      }
+      send_request(counts);
+    }
+    return counts;
+  }
+
+  void send_request(RunCounts& counts) {
+    const std::int64_t statement_count = std::ssize(latencies) * statements_per_request;
+    const bool is_shed = shedder.is_limit_exceeded(statement_count, kTimeout);
+    const bool is_refused = is_shed || idle_time - now > max_queue_delay;
+    shedder.record_arrival(statement_count, kTimeout, is_refused, now);
+    ++counts.request_count;
+    counts.shed_count += is_shed;
+    counts.failure_count += is_refused;
+    if (is_refused) return;
+    // The server drops a request whose deadline has passed.
+    if (idle_time - now < kTimeout) idle_time = std::max(idle_time, now) + draw_interval(capacity);
+    const Duration latency = std::min(idle_time - now + network_delay, kTimeout);
+    latencies.emplace(now + latency, latency);
+    counts.failure_count += latency == kTimeout;
+    counts.timely_count += latency <= kTimeout / 4;
+  }
+
+  Duration draw_interval(double rate) {
+    const double fraction = static_cast<double>(random() >> 11) * 0x1p-53;
+    return Duration(static_cast<std::int64_t>(-std::log1p(-fraction) / rate * 1e9));
+  }
+
+  double capacity = 500;  // Requests per second.
+  int statements_per_request = 16;
+  Duration max_queue_delay = 75ms;
+  Duration network_delay = 2ms;
+
+  LoadShedder shedder;
+  std::mt19937_64 random{1};
+  MonotonicTime now{1h};
+  MonotonicTime idle_time;
+  std::multimap<MonotonicTime, Duration> latencies;  // By end time.
+};
+
+TEST_F(LoadShedderTest, AnswersMostOfTheCapacityEarlyUnderOverload) {
+  for (const int statement_count : {1, 16}) {
+    for (const double load_factor : {1.3, 2.0, 10.0}) {
+      statements_per_request = statement_count;
+      capacity = 8000.0 / statement_count;
+      run_load(capacity / 2, 2s);
+      run_load(load_factor * capacity, 1s);
+      EXPECT_GT(run_load(load_factor * capacity, 5s).timely_count, 0.9 * capacity * 5)
+          << statement_count << " statements, load factor " << load_factor;
+    }
+  }
+}
+
+TEST_F(LoadShedderTest, TimeoutsAloneActivateTheLimit) {
+  max_queue_delay = 1h;
+  run_load(2 * capacity, 2s);
+  EXPECT_GT(run_load(2 * capacity, 5s).timely_count, 0.9 * capacity * 5);
+}
+
+TEST_F(LoadShedderTest, FollowsAChangeOfTheCapacity) {
+  run_load(2000, 2s);
+  for (const double new_capacity : {1000, 400}) {
+    capacity = new_capacity;
+    run_load(2000, 2s);
+    EXPECT_GT(run_load(2000, 5s).timely_count, 0.9 * capacity * 5) << capacity;
+  }
+}
+
+TEST_F(LoadShedderTest, StopsSoonAfterTheOverload) {
+  for (const double new_capacity : {150, 500, 5000}) {
+    capacity = new_capacity;
+    run_load(2 * capacity, 3s);
+    ASSERT_TRUE(shedder.is_active()) << capacity;
+    run_load(0.6 * capacity, 1s);
+    EXPECT_EQ(run_load(0.6 * capacity, 1s).shed_count, 0) << capacity;
+  }
+}
+
+TEST_F(LoadShedderTest, IdlePeriodLiftsTheLimit) {
+  run_load(2 * capacity, 2s);
+  now += 1s;
+  EXPECT_EQ(run_load(100 * capacity, 1ms).shed_count, 0);
+}
+
+TEST_F(LoadShedderTest, BurstsAndStallsDoNotActivateTheLimit) {
+  for (int index = 0; index < 20; ++index) {
+    EXPECT_EQ(run_load(capacity / 2, 500ms).shed_count, 0);
+    EXPECT_EQ(run_load(10 * capacity, 30ms).shed_count, 0);
+    EXPECT_EQ(run_load(capacity / 2, 500ms).shed_count, 0);
+    idle_time = now + 100ms;
+  }
+}
+
+TEST_F(LoadShedderTest, SlowNetworkDoesNotActivateTheLimit) {
+  for (const Duration delay : {25ms, 60ms, 130ms}) {
+    network_delay = delay;
+    EXPECT_EQ(run_load(0.6 * capacity, 10s).failure_count, 0) << delay / 1ms;
+  }
+}
+
+TEST_F(LoadShedderTest, LimitThatLowersTheThroughputIsLifted) {
+  for (const Duration delay : {30ms, 60ms, 100ms}) {
+    network_delay = delay;
+    const RunCounts overload = run_load(2 * capacity, 60s);
+    EXPECT_GT(overload.request_count - overload.failure_count, 0.85 * capacity * 60) << delay / 1ms;
+    run_load(0.7 * capacity, 3s);
+    EXPECT_EQ(run_load(0.7 * capacity, 5s).shed_count, 0) << delay / 1ms;
+  }
+}
+
+}  // namespace
+}  // namespace epochgraph
