@@ -4,6 +4,7 @@
 
 #include "cli/commands.h"
 #include "config/cluster_layout.h"
+#include "gateway/status/withdrawal_rule.h"
 #include "gateway/view/restore_state.h"
 #include "io/posix_file_system.h"
 #include "io/thread_scheduling.h"
@@ -102,7 +103,10 @@ class ReadinessProbe {
 
  private:
   static Status check_gateway(ApiClient& client) {
-    RETURN_IF_ERROR(client.send_request({"GET", "/readyz", "", kRequestTimeout}));
+    const Result<std::string> readiness =
+        client.send_request({"GET", "/readyz", "", kRequestTimeout});
+    if (!readiness && !find_error_field(readiness.get_error(), kWithdrawalErrorField))
+      return readiness.get_error();
     RETURN_IF_ERROR(client.send_request(
         {"POST", "/v1/query", R"({"query": "RETURN 1", "timeout_ms": 1000})", kRequestTimeout}));
     return {};

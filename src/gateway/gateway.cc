@@ -10,9 +10,11 @@
 #include "gateway/scorer/statistics_collector.h"
 #include "gateway/shared_gateway_state.h"
 #include "gateway/status/catch_up_monitor.h"
+#include "gateway/status/delay_monitor.h"
 #include "gateway/status/gateway_directory.h"
 #include "gateway/status/link_monitor.h"
 #include "gateway/status/status_summary.h"
+#include "gateway/status/withdrawal_rule.h"
 #include "gateway/view/restore_state.h"
 #include "gateway/view/sequencer_discovery.h"
 #include "io/loop_visit.h"
@@ -47,6 +49,7 @@ struct Gateway::Components {
   SequencerDiscovery discovery{context, follower};
   GatewayDirectory directory;
   CatchUpMonitor catch_up_monitor{context, view, directory};
+  DelayMonitor delay_monitor{context, view, directory, shared.server_delays};
   bool is_stopping = false;
   absl::AnyInvocable<void(std::vector<std::string>&)> problem_reporter;
 
@@ -119,6 +122,11 @@ void Gateway::collect_metrics(MetricSamples& samples) const {
   parts.metrics.write_metrics(writer);
   parts.frontend.collect_metrics(samples, /*has_clients=*/parts.shared.frontends.size() == 1);
   write_view_metrics(parts.follower, get_freshness(), get_loop().get_time(), writer);
+  writer.add_gauge(
+      "gateway_delay_seconds", "Wait of messages for this machine's CPUs and network stack.",
+      std::chrono::duration<double>(parts.delay_monitor.get_delay().value_or(Duration())).count());
+  writer.add_gauge("gateway_withdrawn", "1 while /readyz fails because of that delay.",
+                   parts.delay_monitor.is_withdrawn() ? 1 : 0);
   writer.add_gauge("ingest_pending_bytes", "Events that the sequencers have not yet accepted.",
                    parts.ingester.get_pending_bytes());
   writer.add_counter("ingest_resends_total", "Batches and commands sent to a leader again.",
@@ -270,6 +278,11 @@ Status Gateway::check_readiness() const {
       return make_error(ErrorCode::kUnavailable, "this gateway reaches no sequencer or gateway");
     if (components_->catch_up_monitor.is_catching_up())
       return make_error(ErrorCode::kUnavailable, "this server's replicas are catching up");
+    if (components_->delay_monitor.is_withdrawn()) {
+      return Error{ErrorCode::kUnavailable,
+                   "this gateway's machine is much slower than those of the other gateways",
+                   {{kWithdrawalErrorField, *components_->delay_monitor.get_delay() / 1ms}}};
+    }
     return {};
   }
   const std::string problem = view.describe_problem();
@@ -283,6 +296,10 @@ bool Gateway::is_link_faulty() const { return components_->link_monitor.is_link_
 
 void Gateway::set_link_fault_handler(Task handler) {
   components_->link_monitor.set_fault_handler(std::move(handler));
+}
+
+void Gateway::set_withdrawal_handler(Task handler) {
+  components_->delay_monitor.set_withdrawal_handler(std::move(handler));
 }
 
 CatalogPtr Gateway::get_catalog() const { return components_->view.get_configured_catalog(); }

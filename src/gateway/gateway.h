@@ -91,6 +91,8 @@ class Gateway {
   // See LinkMonitor. While this is true, check_readiness fails and `handler` runs every second.
   bool is_link_faulty() const;
   void set_link_fault_handler(Task handler);
+  // See DelayMonitor. `handler` runs repeatedly while check_readiness fails on a slow machine.
+  void set_withdrawal_handler(Task handler);
 
   // The newest catalog that this gateway knows.
   CatalogPtr get_catalog() const;

@@ -24,6 +24,7 @@ struct QueryFrontend::Components {
                                concurrency_limit, shared,   context.memory, metrics};
   StorageConnector connector{context, view};
   SharedCounter connecting_count;
+  std::uint64_t server_delays_version = 0;
   absl::AnyInvocable<void(ServerId, ServerReport)> report_handler;
 
   Components(const ServerContext& server_context, const GatewaySettings& gateway_settings,
@@ -44,6 +45,8 @@ QueryFrontend::QueryFrontend(const ServerContext& context, const GatewaySettings
   view.add_listener([&parts] {
     if (parts.connector.is_finished())
       parts.connecting_count.add_amount(-parts.connecting_count.get_own_amount());
+    if (auto delays = parts.shared.server_delays.fetch_newer_delays(parts.server_delays_version))
+      parts.dispatcher.set_server_delays(*delays);
   });
   context.messenger.register_handler<ServerReport>(
       [&parts](ServerId sender, ServerReport&& report) {

@@ -7,6 +7,7 @@
 #include <atomic>
 #include <vector>
 
+#include "gateway/query/server_delays.h"
 #include "gateway/query/shared_query_load.h"
 #include "gateway/status/cluster_status.h"
 #include "gateway/view/view_publisher.h"
@@ -25,6 +26,7 @@ struct SharedGatewayState {
   absl::AnyInvocable<void(EventLoop&, Epoch, Task) const> announce_uncommitted_epoch;
   std::atomic<Epoch> uncommitted_epoch;  // Only the GatewayDirectory writes it.
   SharedQueryLoad query_load;
+  SharedServerDelays server_delays;
   // The front ends whose StorageConnector has not finished.
   SharedCounter connecting_count;
   std::vector<QueryFrontend*> frontends;             // The main loop's is first.

@@ -96,6 +96,8 @@
   X(kEpochLease, 104)                                                                   \
   X(kReadHeld, 105)                                                                     \
   X(kReplyRouteAnnouncement, 106)                                                       \
+  X(kDelayProbe, 108)                                                                   \
+  X(kDelayProbeReply, 109)                                                              \
   X(kRunDelivery, 112)                                                                  \
   X(kRunReceipt, 113)                                                                   \
   X(kLoadReportRequest, 114)                                                            \

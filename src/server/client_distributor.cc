@@ -83,6 +83,10 @@ void ClientDistributor::close_connections() {
   });
 }
 
+void ClientDistributor::close_http_connections() {
+  post_to_all([](ClientServers& servers) { servers.http.close_connections(); });
+}
+
 void ClientDistributor::begin_drain() {
   post_to_all([](ClientServers& servers) { servers.http.begin_drain(); });
 }

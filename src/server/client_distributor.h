@@ -28,6 +28,7 @@ class ClientDistributor {
   Status listen_for_bolt(const std::string& address);
   // Closes each connection after its next request, or once it has no transaction.
   void close_connections();
+  void close_http_connections();
 
   // The steps of a shutdown. After the first, each HTTP request is the last of its connection.
   void begin_drain();

@@ -222,6 +222,8 @@ void NodeProcess::listen_for_clients(const NodeConfig& node) {
         [this](std::size_t count) { route_reads_to_workers(count); });
   }
   gateway_->set_link_fault_handler([this] { clients_->close_connections(); });
+  // Bolt clients leave with their next routing table.
+  gateway_->set_withdrawal_handler([this] { clients_->close_http_connections(); });
   listen_with_retries(
       [&] { return clients_->listen_for_http(node.get_listen_address(node.server.http_address)); });
   if (node.server.bolt_address.empty()) return;

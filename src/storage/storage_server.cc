@@ -5,6 +5,7 @@
 #include <optional>
 
 #include "resources/resource_sampler.h"
+#include "rpc/delay_meter.h"
 #include "rpc/dispute_messages.h"
 #include "storage/capacity_reporter.h"
 #include "storage/log/digest_producer.h"
@@ -106,6 +107,10 @@ class StorageServer::Components final : private StorageEvents {
 
   void register_read_handlers() {
     reader_.emplace(context_, context_.settings, get_shared_replicas());
+    // A gateway's DelayMonitor answers for its whole server.
+    const ServerDescriptor* own =
+        context_.initial_catalog->topology.find_server(context_.server_id);
+    if (own == nullptr || !own->is_gateway) serve_delay_probes(context_.messenger, delay_meter_);
     context_.messenger.register_handler<EpochLease>(
         [this](ServerId, EpochLease&& lease) { leases_.handle_lease(lease); });
   }
@@ -282,6 +287,7 @@ class StorageServer::Components final : private StorageEvents {
   ResourceSampler sampler_;
   MemoryReservation graph_reservation_{context_.memory, MemoryConsumer::kGraph};
   OwnedTimer periodic_timer_;
+  DelayMeter delay_meter_{context_.loop};
   bool is_progress_deferred_ = false;
 };
 

@@ -21,6 +21,8 @@ void LatencyPercentile::record_latency(Duration latency, ServerId server) {
   if (server != ServerId() && update_mean(latency, server) > outlier_threshold_) return;
   // The two steps cancel out where 1 sample in 20 is above the estimate.
   value_ns_ *= static_cast<double>(latency.count()) > value_ns_ ? 1.0095 : 0.9995;
+  median_ =
+      std::max(median_ + (latency > median_ ? median_ : -median_) / 64, min_hedge_delay_ / 4 + 1us);
   value_ns_ = std::max(value_ns_, static_cast<double>(min_hedge_delay_.count()) / 4 + 1);
 }
 

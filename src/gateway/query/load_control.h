@@ -18,9 +18,17 @@ namespace epochgraph {
 class LatencyPercentile {
  public:
   LatencyPercentile(Duration initial_value, Duration min_hedge_delay)
-      : min_hedge_delay_(min_hedge_delay), value_ns_(static_cast<double>(initial_value.count())) {}
+      : min_hedge_delay_(min_hedge_delay),
+        value_ns_(static_cast<double>(initial_value.count())),
+        median_(initial_value) {}
 
   Duration get_value() const { return Duration(static_cast<std::int64_t>(value_ns_)); }
+  Duration get_median() const { return median_; }
+  // Zero for a server without a recent sample.
+  Duration get_mean(ServerId server) const {
+    const auto entry = servers_.find(server);
+    return entry == servers_.end() ? Duration() : entry->second.mean;
+  }
   // `server` is ServerId() for a read that needed no message.
   void record_latency(Duration latency, ServerId server);
 
@@ -36,6 +44,7 @@ class LatencyPercentile {
 
   const Duration min_hedge_delay_;
   double value_ns_;
+  Duration median_;
   absl::flat_hash_map<ServerId, ServerLatency> servers_;
   std::uint64_t sample_count_ = 0;
   Duration outlier_threshold_ = Duration::max();
@@ -53,6 +62,15 @@ class HedgePolicy {
   Duration get_delay(bool is_remote = false) const {
     return std::max(min_delay_, 2 * (is_remote ? remote_percentile_ : percentile_).get_value());
   }
+
+  // For a read that has `timeout` left. It leaves the hedge and later rounds most of that time, as
+  // long as the typical read takes less.
+  Duration get_delay_within(Duration timeout, bool is_remote) const {
+    const Duration median = (is_remote ? remote_percentile_ : percentile_).get_median();
+    return std::min(get_delay(is_remote), std::max({min_delay_, timeout / 4, 2 * median}));
+  }
+  // Of a server in this site; see LatencyPercentile::get_mean.
+  Duration get_mean_latency(ServerId server) const { return percentile_.get_mean(server); }
 
   void record_latency(Duration latency, ServerId server = {}, bool is_remote = false) {
     (is_remote ? remote_percentile_ : percentile_).record_latency(latency, server);

@@ -77,6 +77,7 @@ class ReadDispatcher {
   // The read's partition, if it is outstanding and no replica answers.
   std::optional<PartitionId> find_stalled_partition(std::uint64_t read_id) const;
 
+  void set_server_delays(const ServerDelays& delays);
   // Any message shows that a server is alive.
   void record_activity(ServerId server, MonotonicTime now) { servers_[server].activity_time = now; }
   std::size_t get_avoided_replica_count() const { return selector_.get_avoided_count(); }
@@ -101,6 +102,7 @@ class ReadDispatcher {
     // The first check after `send_time`. Until then the request may be in the output buffer.
     std::optional<MonotonicTime> watch_time;
     bool is_declined = false;
+    bool is_held = false;       // The replica waits for the epoch.
     bool was_deferred = false;  // The replica may still run it, whatever the state.
     bool is_expired = false;    // The server has answered kExpired.
     ReadUsage usage;            // From the last ReadDeferred.

@@ -2,6 +2,8 @@
 
 #include <gmock/gmock.h>
 
+#include <thread>
+
 #include "gateway/fake_cluster.h"
 #include "gateway/view/cluster_follower.h"
 
@@ -123,6 +125,110 @@ TEST_F(ReadDispatcherTest, HedgesAHeldReadAtOnceAndKeepsItsReplica) {
   EXPECT_EQ(reply_count, 20);
   EXPECT_LT(max_latency, 4ms);
   EXPECT_EQ(get_read_count(0), 20);
+}
+
+TEST_F(ReadDispatcherTest, HedgesASecondHoldAtOnce) {
+  cluster.replicas[kReplicas[0]] =
+      cluster.replicas[kReplicas[1]] = {.delay = 20ms, .holds_reads = true};
+  run_reads(20, 30ms);
+  EXPECT_EQ(reply_count, 20);
+  EXPECT_LT(max_latency, 4ms);
+}
+
+TEST_F(ReadDispatcherTest, HedgesAllReadsOfASilentServerTogether) {
+  cluster.get_loop(kReplicas[0]).pause_tasks();
+  run_reads(5);
+  cluster.run_for(3ms);
+  EXPECT_EQ(reply_count, 5);
+}
+
+TEST_F(ReadDispatcherTest, HedgeLeavesTimeBeforeTheDeadline) {
+  for (const auto& [delay, count] : {std::pair(120ms, 2000), std::pair(2ms, 400)}) {
+    for (const ServerId server : kReplicas) cluster.replicas[server].delay = delay;
+    run_reads(count);
+    cluster.run_for(1s);
+  }
+  ASSERT_GT(dispatcher.get_hedge_delay(), 100ms);
+
+  std::string payload = "rows";
+  const MonotonicTime now = context.loop.get_time();
+  const int previous_count = reply_count;
+  cluster.simulator.network.message_filter = [](ServerId, ServerId, MessageType type, auto) {
+    return type != ReadRequest::kType;
+  };
+  ASSERT_TRUE(dispatcher.start_read({.listener = this, .epoch = Epoch(3), .deadline = now + 100ms},
+                                    payload, now));
+  cluster.run_for(1ms);
+  cluster.simulator.network.message_filter = nullptr;
+  cluster.run_for(40ms);
+  EXPECT_EQ(reply_count, previous_count + 1);
+}
+
+class ReplicaDelayTest : public testing::Test {
+ protected:
+  static ReplicaSelector make_selector(ServerId own_server, std::size_t gateway_index) {
+    ReplicaSelector selector(own_server, gateway_index);
+    selector.set_placement({.partitions = {{.replicas = {kReplicas.begin(), kReplicas.end()}}}});
+    return selector;
+  }
+  static ServerId select_replica(ReplicaSelector& selector, std::array<Duration, 3> delays,
+                                 Duration read_latency = {}) {
+    selector.set_server_delays(
+        {{kReplicas[0], delays[0]}, {kReplicas[1], delays[1]}, {kReplicas[2], delays[2]}},
+        [&](ServerId) { return read_latency; }, MonotonicTime());
+    return *selector.select_replica(PartitionId(0), [](ServerId) { return true; });
+  }
+
+  ReplicaSelector selector = make_selector(ServerId(), 0);
+};
+
+TEST_F(ReplicaDelayTest, LeavesASlowReplicaAndReturnsWellBelowTheTolerance) {
+  EXPECT_EQ(select_replica(selector, {9500us, 20ms, 8ms}), kReplicas[0]);
+  EXPECT_EQ(select_replica(selector, {11ms, 20ms, 8ms}), kReplicas[2]);
+  EXPECT_EQ(select_replica(selector, {9500us, 20ms, 8ms}), kReplicas[2]);
+  EXPECT_EQ(select_replica(selector, {8500us, 20ms, 8ms}), kReplicas[0]);
+}
+
+TEST_F(ReplicaDelayTest, SubstituteOfTheFastestIsTheSecondFastest) {
+  selector.avoid_server(kReplicas[1], MonotonicTime());
+  EXPECT_EQ(select_replica(selector, {30ms, 1ms, 20ms}), kReplicas[2]);
+}
+
+TEST_F(ReplicaDelayTest, KeepsItsOwnReplicaAndDoesNotJoinALongQueue) {
+  ReplicaSelector local_selector = make_selector(kReplicas[0], 0);
+  EXPECT_EQ(select_replica(local_selector, {30ms, 1ms, 1ms}), kReplicas[0]);
+  EXPECT_EQ(select_replica(selector, {10ms, 1ms, 20ms}, 5ms), kReplicas[1]);
+  EXPECT_EQ(select_replica(selector, {10ms, 1ms, 20ms}, 12ms), kReplicas[0]);
+}
+
+TEST_F(ReplicaDelayTest, GatewaysLeaveAReplicaOneAfterAnother) {
+  std::set<int> remaining_counts;
+  for (Duration delay = 9ms; delay < 13ms; delay += 100us) {
+    int remaining_count = 0;
+    for (std::size_t gateway_index = 0; gateway_index < 21; gateway_index += 3) {
+      ReplicaSelector other_selector = make_selector(ServerId(), gateway_index);
+      remaining_count += select_replica(other_selector, {delay, 8ms, 8ms}) == kReplicas[0] ? 1 : 0;
+    }
+    remaining_counts.insert(remaining_count);
+  }
+  EXPECT_EQ(remaining_counts.size(), 8);
+}
+
+TEST(SharedServerDelaysTest, WorkersFetchWhileTheMainLoopPublishes) {
+  constexpr Duration kLastDelay = 2000us;
+  SharedServerDelays shared_delays;
+  const auto fetch_until_last = [&] {
+    std::uint64_t version = 0;
+    for (Duration delay{}; delay < kLastDelay; std::this_thread::yield()) {
+      const std::optional<ServerDelays> delays = shared_delays.fetch_newer_delays(version);
+      if (!delays) continue;
+      EXPECT_GT(delays->at(kReplicas[0]), delay);
+      delay = delays->at(kReplicas[0]);
+    }
+  };
+  const std::array workers = {std::jthread(fetch_until_last), std::jthread(fetch_until_last)};
+  for (Duration delay = 1us; delay <= kLastDelay; delay += 1us)
+    shared_delays.publish_delays({{kReplicas[0], delay}});
 }
 
 TEST(ReplicaSelectorTest, PrefersItsOwnServerAndThenItsFailureDomain) {

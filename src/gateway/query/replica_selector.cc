@@ -11,6 +11,10 @@ constexpr Duration kTrialInterval = 100ms;
 constexpr Duration kMinColdOutage = 1s;
 // The other replicas repeat their reads on it at least every 10 s, and two of those warm it.
 constexpr Duration kColdDuration = 30s;
+// A replica's delay may exceed the fastest one's by this much plus an eighth, times a factor from 1
+// to 2. The factor differs between gateways, so that they do not all change their replica at once.
+constexpr Duration kMinDelayTolerance = 1ms;
+constexpr std::int64_t kToleranceStepCount = 7;
 
 }  // namespace
 
@@ -73,6 +77,36 @@ void ReplicaSelector::set_impaired_replicas(std::span<const ImpairedReplica> rep
   }
 }
 
+void ReplicaSelector::set_server_delays(const ServerDelays& delays,
+                                        absl::FunctionRef<Duration(ServerId)> get_latency,
+                                        MonotonicTime now) {
+  const auto get_delay = [&](ServerId server) {
+    const auto entry = delays.find(server);
+    return entry == delays.end() ? std::nullopt : std::optional(entry->second);
+  };
+  const Duration own_delay = get_delay(own_server_).value_or(Duration());
+  const auto tolerance_step = static_cast<std::int64_t>(gateway_index_) % kToleranceStepCount;
+  for (Replicas& replicas : partitions_) {
+    std::optional<Duration> min_delay;
+    for (const Replica& replica : replicas) {
+      const std::optional<Duration> delay = get_delay(replica.server);
+      if (!delay || replica.is_impaired || now < replica.cold_end_time) continue;
+      // A report does not show the queue of the reads that have moved to its server.
+      const Duration loaded_delay = std::max(*delay, get_latency(replica.server) - own_delay);
+      min_delay = std::min(loaded_delay, min_delay.value_or(loaded_delay));
+    }
+    for (Replica& replica : replicas) {
+      const bool was_slow = std::exchange(replica.excess_delay, {}) > Duration();
+      const std::optional<Duration> delay = get_delay(replica.server);
+      if (!delay || !min_delay || replica.server == own_server_) continue;
+      Duration tolerance = kMinDelayTolerance + *min_delay / 8;
+      tolerance += tolerance * tolerance_step / kToleranceStepCount;
+      if (*delay - *min_delay > (was_slow ? tolerance / 2 : tolerance))
+        replica.excess_delay = *delay - *min_delay;
+    }
+  }
+}
+
 bool ReplicaSelector::is_cold(PartitionId partition, ServerId server, MonotonicTime now) const {
   return std::ranges::any_of(partitions_[partition.value], [&](const Replica& replica) {
     return replica.server == server && now < replica.cold_end_time;
@@ -87,13 +121,19 @@ bool ReplicaSelector::has_warm_replica(PartitionId partition, MonotonicTime now)
 
 std::optional<ServerId> ReplicaSelector::select_replica(
     PartitionId partition, absl::FunctionRef<bool(ServerId)> is_eligible) const {
-  const auto get_rank = [](const Replica& replica) {
-    return std::tuple(replica.is_impaired, replica.is_avoided, replica.failure_time);
+  const auto get_rank = [&](const Replica& replica) {
+    const bool has_fault = replica.is_impaired || replica.is_avoided;
+    return std::tuple(replica.is_impaired, replica.is_avoided,
+                      has_fault ? replica.failure_time : MonotonicTime(), is_remote(replica.server),
+                      replica.excess_delay);
   };
   const Replica* best = nullptr;
   for (const Replica& replica : partitions_[partition.value]) {
     if (!is_eligible(replica.server)) continue;
-    if (!replica.is_avoided && !replica.is_impaired) return replica.server;
+    if (!replica.is_avoided && !replica.is_impaired && replica.excess_delay == Duration() &&
+        !is_remote(replica.server)) {
+      return replica.server;
+    }
     if (best == nullptr || get_rank(replica) < get_rank(*best)) best = &replica;
   }
   return best == nullptr ? std::nullopt : std::optional(best->server);

@@ -1,7 +1,8 @@
 // Chooses the replica for each read. A gateway stays on one replica of each partition, which keeps
 // its messages few and full, until that replica fails a read or is slow. It then avoids the replica
 // until a trial read, whose answer no query waits for, succeeds promptly.
-// Choosing by latency gained nothing; see journal/design/hedging.md.
+// It also passes over a replica whose machine reports a much longer delay than another's.
+// See journal/design/hedging.md and journal/design/slow-machines.md.
 #pragma once
 
 #include <absl/container/flat_hash_set.h>
@@ -13,6 +14,7 @@
 #include <span>
 #include <vector>
 
+#include "gateway/query/server_delays.h"
 #include "model/catalog.h"
 #include "rpc/gateway_messages.h"
 
@@ -29,6 +31,9 @@ class ReplicaSelector {
 
   void set_placement(const Topology& topology);
   void set_impaired_replicas(std::span<const ImpairedReplica> replicas, MonotonicTime now);
+  // `get_latency` returns the mean latency of this gateway's recent reads on a server, or zero.
+  void set_server_delays(const ServerDelays& delays,
+                         absl::FunctionRef<Duration(ServerId)> get_latency, MonotonicTime now);
 
   std::size_t get_replica_count(PartitionId partition) const {
     return partitions_[partition.value].size();
@@ -66,8 +71,9 @@ class ReplicaSelector {
  private:
   struct Replica {
     ServerId server;
-    bool is_impaired = false;                        // According to the sequencers.
-    bool is_avoided = false;                         // According to this gateway's own reads.
+    bool is_impaired = false;  // According to the sequencers.
+    bool is_avoided = false;   // According to this gateway's own reads.
+    Duration excess_delay{};   // Over the fastest replica; zero if it is within the tolerance.
     std::optional<MonotonicTime> outage_start_time;  // While it is down or recovering.
     MonotonicTime cold_end_time;
     MonotonicTime failure_time;

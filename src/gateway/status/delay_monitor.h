@@ -1,0 +1,68 @@
+// Probes the gateways and storage servers of this site in turn. The round trips are part of this
+// server's delay, and each probe and reply carries its sender's. So all gateways know all delays,
+// at a rate of messages that does not grow with the cluster. The delays decide which replicas are
+// read, and whether this gateway withdraws. See journal/design/slow-machines.md.
+// Threads: the event loop's.
+#pragma once
+
+#include <map>
+#include <vector>
+
+#include "gateway/query/server_delays.h"
+#include "gateway/status/gateway_directory.h"
+#include "rpc/delay_meter.h"
+
+namespace epochgraph {
+
+class DelayMonitor {
+ public:
+  // The arguments outlive this object.
+  DelayMonitor(const ServerContext& context, ClusterView& view, const GatewayDirectory& directory,
+               SharedServerDelays& shared_delays);
+
+  std::optional<Duration> get_delay() const { return meter_.get_delay(); }
+  // See withdrawal_rule.h.
+  bool is_withdrawn() const { return is_withdrawn_; }
+  // `handler` runs when the gateway withdraws, and then at growing intervals until it returns.
+  void set_withdrawal_handler(Task handler) { withdrawal_handler_ = std::move(handler); }
+
+ private:
+  struct Peer {
+    bool is_gateway = false;  // And not draining.
+    DelayReport report;
+    MonotonicTime receive_time;
+    std::optional<MonotonicTime> probe_time;    // Of the unanswered probe.
+    Duration min_round_trip = Duration::max();  // The distance to the peer, which is no delay.
+  };
+
+  DelayReport make_report() const { return {meter_.get_delay(), is_withdrawn_}; }
+  void update_peers();
+  // Returns null if `sender` is no peer.
+  Peer* record_report(ServerId sender, const DelayReport& report);
+  void handle_reply(ServerId sender, const DelayProbeReply& reply);
+  void run_tick();
+  Duration compute_quiet_probe_interval() const;
+  void send_probe(MonotonicTime now);
+  void expire_reports(MonotonicTime now);
+  void publish_delays();
+  void update_withdrawal(MonotonicTime now);
+
+  const ServerContext& context_;
+  const ClusterView& view_;
+  const GatewayDirectory& directory_;
+  SharedServerDelays& shared_delays_;
+  DelayMeter meter_{context_.loop};
+  CatalogPtr catalog_;
+  std::map<ServerId, Peer> peers_;
+  ServerId last_probed_server_ = context_.server_id;
+  Duration median_peer_delay_ = Duration::max();
+  bool is_site_quiet_ = true;  // No known delay is long enough to affect a decision.
+  MonotonicTime last_probe_time_;
+  MonotonicTime next_update_time_;
+  bool is_withdrawn_ = false;
+  Task withdrawal_handler_;
+  MonotonicTime next_handler_time_;
+  Duration handler_interval_{};
+};
+
+}  // namespace epochgraph
