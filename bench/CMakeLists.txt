@@ -15,4 +15,4 @@ add_subdirectory(recovery)
 
 add_executable(epochgraph-bench main.cc)
 target_link_libraries(epochgraph-bench PRIVATE epochgraph_bench_oracle epochgraph_bench_peers)
-add_dependencies(epochgraph-bench slow_disk)
+add_dependencies(epochgraph-bench slow_disk late_wake_up)

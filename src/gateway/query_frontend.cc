@@ -93,6 +93,8 @@ void QueryFrontend::announce_uncommitted_epoch(Epoch epoch, Task callback) {
   components_->shared.announce_uncommitted_epoch(get_loop(), epoch, std::move(callback));
 }
 
+std::uint64_t QueryFrontend::get_query_count() const { return components_->metrics.query_count; }
+
 void QueryFrontend::collect_metrics(MetricSamples& samples, bool has_clients) const {
   const Components& parts = *components_;
   MetricWriter writer(samples);

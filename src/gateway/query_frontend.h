@@ -57,6 +57,8 @@ class QueryFrontend {
   // A front end without clients reports a concurrency limit of 0.
   void collect_metrics(MetricSamples& samples, bool has_clients = true) const;
   QueryStatistics& get_statistics();
+  // The queries that have ended.
+  std::uint64_t get_query_count() const;
   // May be called from any thread.
   EventLoop& get_loop() const;
 

@@ -1,10 +1,15 @@
 #include "io/epoll_event_loop.h"
 
+#include <poll.h>
+#include <pthread.h>
 #include <spdlog/spdlog.h>
 #include <sys/eventfd.h>
 
 #include <ctime>
 
+#include "base/shared_latch.h"
+#include "base/spin_wait.h"
+#include "io/thread_scheduling.h"
 #include "io/worker_pool.h"
 
 #include <fstream>
@@ -17,6 +22,9 @@ constexpr Duration kStallThreshold = 50ms;
 constexpr Duration kStallLogInterval = 1s;
 constexpr Duration kMaxCatchUpDuration = 5ms;
 constexpr Duration kMaxPollDuration = 1h;
+constexpr Duration kLongPollDuration = 5ms;
+// A poll takes under a microsecond, and an interrupt's work some tens.
+constexpr Duration kMinPollGap = 200us;
 // Deferred tasks that keep deferring more tasks continue in the next iteration.
 constexpr int kMaxDeferredRounds = 64;
 // Long iterations must not starve background work, such as garbage collection.
@@ -100,11 +108,47 @@ void EpollEventLoop::stop_with_failure(std::string_view reason) {
 }
 
 Status EpollEventLoop::run_until_stopped() {
+  const std::optional<Status> status = run_until_taken_over();
+  GRAPH_CHECK(status.has_value(), "another thread took over a loop in run_until_stopped");
+  return *status;
+}
+
+std::optional<Status> EpollEventLoop::run_until_taken_over() {
+  attach_cpu_clock();
   iteration_time_ = get_time();
-  while (!failure_reason_ && !is_stop_requested_) run_iteration(MonotonicTime::max());
+  while (!failure_reason_ && !is_stop_requested_) {
+    if (!run_iteration(MonotonicTime::max())) return std::nullopt;
+  }
   is_stop_requested_ = false;
-  if (failure_reason_) return Error{ErrorCode::kInternal, *failure_reason_, {}};
-  return {};
+  // An earlier thread of the loop may still wait for events.
+  wake_loop();
+  if (failure_reason_) return Status(Error{ErrorCode::kInternal, *failure_reason_, {}});
+  return Status();
+}
+
+bool EpollEventLoop::try_take_over(Duration delay) {
+  const std::uint64_t phase = phase_;
+  return phase % 2 == 0 && has_ready_work() &&
+         !spin_until([&] { return phase_.load(std::memory_order_relaxed) != phase; }, delay) &&
+         try_end_wait(phase);
+}
+
+bool EpollEventLoop::has_ready_work() const {
+  pollfd request{epoll_descriptor_.get_number(), POLLIN, 0};
+  return has_posted_tasks_ || get_time() >= wake_time_.load(std::memory_order_relaxed) ||
+         poll(&request, 1, 0) > 0;
+}
+
+void EpollEventLoop::attach_cpu_clock() {
+  if (cpu_clock_) cpu_clock_offset_ += read_clock(*cpu_clock_);
+  pthread_getcpuclockid(pthread_self(), &cpu_clock_.emplace());
+  cpu_clock_offset_ -= read_clock(*cpu_clock_);
+}
+
+Duration EpollEventLoop::get_work_cpu_time() const {
+  if (!cpu_clock_) return {};
+  return cpu_clock_offset_ + read_clock(*cpu_clock_) - get_busy_poll_time() +
+         get_stolen_poll_time();
 }
 
 bool EpollEventLoop::run_until(absl::AnyInvocable<bool()> condition, Duration timeout) {
@@ -170,9 +214,10 @@ DescriptorWatcher* EpollEventLoop::find_watcher(int descriptor) const {
   return static_cast<std::size_t>(descriptor) < watchers_.size() ? watchers_[descriptor] : nullptr;
 }
 
-void EpollEventLoop::run_iteration(MonotonicTime latest_wake_time) {
+bool EpollEventLoop::run_iteration(MonotonicTime latest_wake_time) {
   ++iteration_count_;
-  wait_for_events(latest_wake_time);
+  if (!wait_for_events(latest_wake_time)) return false;
+  const std::uint64_t initial_sleep_count = get_thread_latch_counts().sleep_count;
   run_posted_tasks();
   for (int index = 0; index < event_count_ && !failure_reason_; ++index) {
     if (DescriptorWatcher* watcher = find_watcher(events_[index].data.fd)) {
@@ -184,6 +229,8 @@ void EpollEventLoop::run_iteration(MonotonicTime latest_wake_time) {
   run_deferred_tasks();
   flush_watchers();
   if (!background_tasks_.empty()) run_background_tasks();
+  latch_sleep_count_ += get_thread_latch_counts().sleep_count - initial_sleep_count;
+  return true;
 }
 
 void EpollEventLoop::run_background_tasks() {
@@ -198,48 +245,82 @@ void EpollEventLoop::run_background_tasks() {
   }
 }
 
-void EpollEventLoop::wait_for_events(MonotonicTime latest_wake_time) {
+bool EpollEventLoop::wait_for_events(MonotonicTime latest_wake_time) {
   Duration timeout{};
-  MonotonicTime sleep_time;
+  MonotonicTime start_time;
   if (deferred_tasks_.empty() && background_tasks_.empty() && flush_requests_.empty()) {
     is_waiting_ = true;
     if (!has_posted_tasks_) {
       const MonotonicTime wake_time = std::min(latest_wake_time, timers_.get_next_deadline());
-      sleep_time = get_time();
-      timeout = std::clamp(wake_time - sleep_time, Duration(), kMaxPollDuration);
+      start_time = get_time();
+      timeout = std::clamp(wake_time - start_time, Duration(), kMaxPollDuration);
     }
   }
+  sleep_time_ = timeout > Duration() ? std::optional(start_time) : std::nullopt;
+  Duration busy_duration = busy_poll_policy_ ? busy_poll_policy_->get_poll_duration() : Duration();
+  if (is_long_polling_allowed_ && is_long_polling_enabled_) busy_duration = kLongPollDuration;
+  busy_duration = std::min(busy_duration, timeout);
+  wake_time_.store(start_time + timeout, std::memory_order_relaxed);
+  const std::uint64_t wait_phase = ++phase_;
+
+  EventArray events;  // NOLINT(cppcoreguidelines-pro-type-member-init): 12 KiB for each iteration
   int event_count = 0;
-  const Duration busy_duration =
-      busy_poll_policy_ ? std::min(timeout, busy_poll_policy_->get_poll_duration()) : Duration();
-  if (busy_duration > Duration()) {
-    while (event_count <= 0 && get_time() - sleep_time < busy_duration)
-      event_count = poll_events({});
-    busy_poll_time_ += std::min(get_time() - sleep_time, busy_duration);
+  if (busy_duration > Duration())
+    event_count = spin_for_events(events, start_time + busy_duration, wait_phase);
+  if (event_count <= 0 && phase_ == wait_phase)
+    event_count = poll_events(events, timeout - busy_duration);
+  if (!try_end_wait(wait_phase)) {
+    // The new thread receives the level-triggered events again, but not this one.
+    wake_loop();
+    return false;
   }
-  if (event_count <= 0) event_count = poll_events(timeout - busy_duration);
-  is_waiting_.store(false, std::memory_order_relaxed);
-  const MonotonicTime previous_time = std::exchange(iteration_time_, get_time());
-  const bool has_slept = timeout > Duration();
-  if (has_slept) idle_time_ += iteration_time_ - sleep_time;
-  if (has_slept && busy_poll_policy_) busy_poll_policy_->record_wait(iteration_time_ - sleep_time);
-  record_iteration(previous_time, has_slept ? sleep_time : iteration_time_);
   event_count_ = std::max(event_count, 0);
+  std::copy_n(events.begin(), event_count_, events_.begin());
+  return true;
 }
 
-int EpollEventLoop::poll_events(Duration timeout) {
+bool EpollEventLoop::try_end_wait(std::uint64_t wait_phase) {
+  if (!phase_.compare_exchange_strong(wait_phase, wait_phase + 1)) return false;
+  is_waiting_.store(false, std::memory_order_relaxed);
+  const MonotonicTime previous_time = std::exchange(iteration_time_, get_time());
+  if (sleep_time_) idle_time_ += iteration_time_ - *sleep_time_;
+  if (sleep_time_ && busy_poll_policy_)
+    busy_poll_policy_->record_wait(iteration_time_ - *sleep_time_);
+  record_iteration(previous_time, sleep_time_.value_or(iteration_time_));
+  return true;
+}
+
+int EpollEventLoop::spin_for_events(EventArray& events, MonotonicTime end_time,
+                                    std::uint64_t wait_phase) {
+  MonotonicTime now = get_time();
+  std::int64_t switch_count = count_context_switches();
+  Duration poll_time{};
   int event_count = 0;
-  if (has_precise_poll_) {
-    const timespec precise_timeout{timeout / 1s, (timeout % 1s).count()};
-    event_count = epoll_pwait2(epoll_descriptor_.get_number(), events_.data(), kMaxEventsPerPoll,
-                               &precise_timeout, nullptr);
-    // Kernels before 5.11 and some seccomp filters lack epoll_pwait2.
-    has_precise_poll_ = event_count >= 0 || errno == EINTR;
-  } else {
-    const auto timeout_ms = std::chrono::ceil<std::chrono::milliseconds>(timeout).count();
-    event_count = epoll_wait(epoll_descriptor_.get_number(), events_.data(), kMaxEventsPerPoll,
-                             static_cast<int>(timeout_ms));
+  while (event_count <= 0 && now < end_time && phase_ == wait_phase) {
+    event_count = poll_events(events, {});
+    const MonotonicTime previous_time = std::exchange(now, get_time());
+    if (now - previous_time >= kMinPollGap) {
+      const std::int64_t previous_count = std::exchange(switch_count, count_context_switches());
+      if (switch_count != previous_count) continue;
+      stolen_poll_ns_ += (now - previous_time) / 1ns;
+    }
+    poll_time += now - previous_time;
   }
+  busy_poll_ns_ += poll_time / 1ns;
+  return event_count;
+}
+
+int EpollEventLoop::poll_events(EventArray& events, Duration timeout) {
+  if (!has_precise_poll_) {
+    const auto timeout_ms = std::chrono::ceil<std::chrono::milliseconds>(timeout).count();
+    return epoll_wait(epoll_descriptor_.get_number(), events.data(), kMaxEventsPerPoll,
+                      static_cast<int>(timeout_ms));
+  }
+  const timespec precise_timeout{timeout / 1s, (timeout % 1s).count()};
+  const int event_count = epoll_pwait2(epoll_descriptor_.get_number(), events.data(),
+                                       kMaxEventsPerPoll, &precise_timeout, nullptr);
+  // Kernels before 5.11 and some seccomp filters lack epoll_pwait2.
+  if (event_count < 0 && errno != EINTR) has_precise_poll_ = false;
   return event_count;
 }
 

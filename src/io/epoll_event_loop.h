@@ -33,7 +33,7 @@ class DescriptorWatcher {
   virtual void flush_output() {}
 };
 
-// Threads: the loop's, except post_task and request_stop.
+// Threads: the loop's, except post_task, request_stop and those that say otherwise.
 class EpollEventLoop final : public EventLoop {
  public:
   // Worker threads start on first use; WorkerQueue::kCompute grows to `compute_thread_count`.
@@ -54,6 +54,12 @@ class EpollEventLoop final : public EventLoop {
 
   // Runs until request_stop or stop_with_failure. May be called again after request_stop.
   Status run_until_stopped();
+  // Like run_until_stopped, but returns nullopt if another thread has taken over the loop.
+  std::optional<Status> run_until_taken_over();
+  // For any other thread, during run_until_taken_over. Succeeds if the loop has work, but its
+  // thread still waits after `delay`, for which the caller spins. The caller is then the loop's
+  // thread, and calls run_until_taken_over.
+  bool try_take_over(Duration delay);
   // Runs iterations until `condition` holds. Returns false after `timeout`, or if stopped.
   bool run_until(absl::AnyInvocable<bool()> condition, Duration timeout);
   // Joins the workers and destroys all pending tasks; the loop never runs again. Call it before
@@ -66,8 +72,16 @@ class EpollEventLoop final : public EventLoop {
   // Under load, the loop then polls briefly before it sleeps.
   void enable_busy_polling() { busy_poll_policy_.emplace(); }
   void disable_busy_polling() { busy_poll_policy_.reset(); }
-  // The part of get_idle_time() that was spent polling.
-  Duration get_busy_poll_time() const { return busy_poll_time_; }
+  // While both are set, the loop polls for milliseconds before it sleeps. For any thread.
+  void set_long_polling_allowed(bool is_allowed) { is_long_polling_allowed_ = is_allowed; }
+  void set_long_polling_enabled(bool is_enabled) { is_long_polling_enabled_ = is_enabled; }
+  // The time spent polling, without that in which the kernel ran other threads instead, and the
+  // part of it that a hypervisor withheld. For any thread.
+  Duration get_busy_poll_time() const { return Duration(busy_poll_ns_); }
+  Duration get_stolen_poll_time() const { return Duration(stolen_poll_ns_); }
+  // The CPU time of the loop's threads while they ran it, without polling.
+  Duration get_work_cpu_time() const;
+  std::uint64_t get_latch_sleep_count() const { return latch_sleep_count_; }
 
   // Starts watching `descriptor`, or changes its `events`.
   void watch_descriptor(int descriptor, std::uint32_t events, DescriptorWatcher& watcher);
@@ -88,10 +102,19 @@ class EpollEventLoop final : public EventLoop {
  private:
   static constexpr std::size_t kMaxEventsPerPoll = 1024;
 
-  void run_iteration(MonotonicTime latest_wake_time);
-  // Sets event_count_ and iteration_time_.
-  void wait_for_events(MonotonicTime latest_wake_time);
-  int poll_events(Duration timeout);
+  using EventArray = std::array<epoll_event, kMaxEventsPerPoll>;
+
+  // These two return false if another thread has taken over the loop.
+  bool run_iteration(MonotonicTime latest_wake_time);
+  // Sets events_, event_count_ and iteration_time_.
+  bool wait_for_events(MonotonicTime latest_wake_time);
+  // Returns true if the calling thread has ended the wait, and so owns the loop.
+  bool try_end_wait(std::uint64_t wait_phase);
+  // These three use only atomic and constant members, because their caller does not own the loop.
+  int poll_events(EventArray& events, Duration timeout);
+  int spin_for_events(EventArray& events, MonotonicTime end_time, std::uint64_t wait_phase);
+  bool has_ready_work() const;
+  void attach_cpu_clock();
   void record_iteration(MonotonicTime start_time, MonotonicTime end_time);
   void take_posted_tasks(std::vector<Task>& tasks);
   void run_posted_tasks();
@@ -104,7 +127,7 @@ class EpollEventLoop final : public EventLoop {
 
   FileDescriptor epoll_descriptor_;
   FileDescriptor wake_descriptor_;
-  std::array<epoll_event, kMaxEventsPerPoll> events_{};
+  EventArray events_{};
   int event_count_ = 0;
   std::vector<DescriptorWatcher*> watchers_;  // Indexed by descriptor.
   std::vector<int> flush_requests_;
@@ -119,11 +142,22 @@ class EpollEventLoop final : public EventLoop {
   std::atomic<bool> has_posted_tasks_ = false;
   std::atomic<bool> is_waiting_ = false;
   std::atomic<bool> is_stop_requested_ = false;
+  // Even during a wait for events, when no thread owns the loop. The thread that increments an even
+  // value owns all non-atomic members and all objects of the loop, until it increments it again.
+  std::atomic<std::uint64_t> phase_ = 1;
+  std::atomic<MonotonicTime> wake_time_;  // Of the current wait.
+  std::atomic<bool> is_long_polling_allowed_ = false;
+  std::atomic<bool> is_long_polling_enabled_ = false;
+  std::atomic<std::int64_t> busy_poll_ns_ = 0;
+  std::atomic<std::int64_t> stolen_poll_ns_ = 0;
+  std::atomic<bool> has_precise_poll_ = true;
 
   std::optional<std::string> failure_reason_;
   std::optional<BusyPollPolicy> busy_poll_policy_;
-  Duration busy_poll_time_{};
-  bool has_precise_poll_ = true;
+  std::optional<MonotonicTime> sleep_time_;  // The start of the current wait, if it may block.
+  std::optional<clockid_t> cpu_clock_;       // Of the loop's thread.
+  Duration cpu_clock_offset_{};
+  std::uint64_t latch_sleep_count_ = 0;
   // Set while overdue timers wait for input that accumulated during a stall of the process.
   std::optional<MonotonicTime> catch_up_deadline_;
   MonotonicTime iteration_time_;

@@ -1,12 +1,12 @@
 #include "io/thread_scheduling.h"
 
 #include <sched.h>
+#include <sys/resource.h>
 #include <sys/syscall.h>
 #include <unistd.h>
 
 #include <algorithm>
 #include <cstdint>
-#include <ctime>
 #include <fstream>
 
 namespace epochgraph {
@@ -41,25 +41,31 @@ void request_time_slice(Duration time_slice) { set_scheduling(SCHED_OTHER, time_
 
 void request_batch_scheduling() { set_scheduling(SCHED_BATCH, Duration()); }
 
+std::optional<double> read_cpu_quota(const std::string& directory) {
+  std::int64_t quota_us = 0;
+  std::int64_t period_us = 0;
+  // The files of cgroup versions 2 and 1. Without a quota they hold "max" and -1.
+  std::ifstream(directory + "/cpu.max") >> quota_us >> period_us;
+  std::ifstream(directory + "/cpu.cfs_quota_us") >> quota_us;
+  std::ifstream(directory + "/cpu.cfs_period_us") >> period_us;
+  if (quota_us <= 0 || period_us <= 0) return std::nullopt;
+  return static_cast<double>(quota_us) / static_cast<double>(period_us);
+}
+
 std::size_t count_available_cpus() {
   if (simulated_cpu_count > 0) return simulated_cpu_count;
   cpu_set_t cpu_set{};
   sched_getaffinity(0, sizeof(cpu_set), &cpu_set);
-  const std::int64_t cpu_count = std::max(CPU_COUNT(&cpu_set), 1);
-  std::int64_t quota_us = 0;
-  std::int64_t period_us = 0;
-  // The files of cgroup versions 2 and 1. Without a quota they hold "max" and -1.
-  std::ifstream("/sys/fs/cgroup/cpu.max") >> quota_us >> period_us;
-  std::ifstream("/sys/fs/cgroup/cpu/cpu.cfs_quota_us") >> quota_us;
-  std::ifstream("/sys/fs/cgroup/cpu/cpu.cfs_period_us") >> period_us;
-  if (quota_us <= 0 || period_us <= 0) return cpu_count;
-  return std::clamp<std::int64_t>(quota_us / period_us, 1, cpu_count);
+  const double cpu_count = std::max(CPU_COUNT(&cpu_set), 1);
+  std::optional<double> quota = read_cpu_quota("/sys/fs/cgroup");
+  if (!quota) quota = read_cpu_quota("/sys/fs/cgroup/cpu");
+  return static_cast<std::size_t>(std::clamp(quota.value_or(cpu_count), 1.0, cpu_count));
 }
 
-Duration get_thread_cpu_time() {
-  timespec time{};
-  clock_gettime(CLOCK_THREAD_CPUTIME_ID, &time);
-  return std::chrono::seconds(time.tv_sec) + Duration(time.tv_nsec);
+std::int64_t count_context_switches() {
+  rusage usage{};
+  getrusage(RUSAGE_THREAD, &usage);
+  return usage.ru_nvcsw + usage.ru_nivcsw;
 }
 
 }  // namespace epochgraph

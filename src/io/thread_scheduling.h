@@ -5,6 +5,8 @@
 #pragma once
 
 #include <cstddef>
+#include <optional>
+#include <string>
 
 #include "base/time.h"
 
@@ -17,11 +19,13 @@ void request_time_slice(Duration time_slice);
 // The calling thread gets the default slice, and never preempts another thread when it wakes.
 void request_batch_scheduling();
 
+// The quota of the cgroup at `directory`, in CPUs.
+std::optional<double> read_cpu_quota(const std::string& directory);
 // The CPUs on which the calling thread may run, or its cgroup's CPU quota if that is smaller.
 std::size_t count_available_cpus();
 // Unless 0, replaces that count, so that a simulation does not depend on its machine.
 constinit inline thread_local std::size_t simulated_cpu_count = 0;
-// The CPU time that the calling thread has used.
-Duration get_thread_cpu_time();
+// How often the kernel has taken the calling thread off its CPU.
+std::int64_t count_context_switches();
 
 }  // namespace epochgraph

@@ -3,7 +3,6 @@
 #include "base/metric_writer.h"
 #include "io/descriptor_limit.h"
 #include "io/loop_visit.h"
-#include "io/thread_scheduling.h"
 
 namespace epochgraph {
 namespace {
@@ -116,8 +115,7 @@ void ClientDistributor::sample_loads() {
   visit_on_loops(
       loop_, std::span(servers_),
       [this](const ClientServers& servers) {
-        const CpuSample sample{servers.loop.get_time(),
-                               get_thread_cpu_time() - servers.loop.get_busy_poll_time(),
+        const CpuSample sample{servers.loop.get_time(), servers.loop.get_work_cpu_time(),
                                servers.loop.get_idle_time()};
         const CpuSample previous = std::exchange(cpu_samples_[loads_.size()], sample);
         const std::chrono::duration<double> elapsed = sample.time - previous.time;

@@ -116,16 +116,6 @@ void* allocate_extent(extent_hooks_t* /*hooks*/, void* address, std::size_t size
   return std::exchange(unused_bytes, unused_bytes.subspan(size)).data();
 }
 
-bool try_bind_huge_page_arena() {
-  if (huge_page_hooks.alloc == nullptr) return false;
-  extent_hooks_t* hooks = &huge_page_hooks;
-  unsigned arena = 0;
-  std::size_t size = sizeof(arena);
-  if (mallctl("arenas.create", &arena, &size, static_cast<void*>(&hooks), sizeof(void*)) != 0)
-    return false;
-  return mallctl("thread.arena", nullptr, nullptr, &arena, sizeof(arena)) == 0;
-}
-
 bool try_install_extent_hooks() {
   extent_hooks_t* hooks = nullptr;
   std::size_t size = sizeof(void*);
@@ -161,10 +151,21 @@ void install_extent_hooks() {
     spdlog::warn("jemalloc refused extent hooks; free memory will count against RLIMIT_DATA");
 }
 
-void allocate_from_huge_pages() {
-  if (mallctl != nullptr && !try_bind_huge_page_arena()) {
-    spdlog::warn("jemalloc refused an arena with huge pages; queries will use more CPU time");
+std::optional<unsigned> create_huge_page_arena() {
+  if (mallctl == nullptr) return std::nullopt;
+  extent_hooks_t* hooks = &huge_page_hooks;
+  unsigned arena = 0;
+  std::size_t size = sizeof(arena);
+  if (huge_page_hooks.alloc != nullptr &&
+      mallctl("arenas.create", &arena, &size, static_cast<void*>(&hooks), sizeof(void*)) == 0) {
+    return arena;
   }
+  spdlog::warn("jemalloc refused an arena with huge pages; queries will use more CPU time");
+  return std::nullopt;
+}
+
+void bind_thread_arena(std::optional<unsigned> arena) {
+  if (arena) mallctl("thread.arena", nullptr, nullptr, &*arena, sizeof(*arena));
 }
 
 void retain_large_free_extents() {

@@ -2,6 +2,8 @@
 // sanitizer build.
 #pragma once
 
+#include <optional>
+
 namespace epochgraph {
 
 // Makes every arena unmap its free pages while the process has RLIMIT_DATA or RLIMIT_AS. By default
@@ -9,10 +11,12 @@ namespace epochgraph {
 // them. Call it once, before any other function of this file and before the first thread starts.
 void install_extent_hooks();
 
-// Makes the calling thread allocate from transparent huge pages, which can add a few megabytes to
-// the process. Call it at most once per thread. A saturated gateway touches the state of hundreds
+// Returns a new arena of transparent huge pages, which can add a few megabytes to the
+// process. A saturated gateway touches the state of hundreds
 // of queries in turn, and waits for TLB misses. See journal/design/query-cpu-cost.md.
-void allocate_from_huge_pages();
+std::optional<unsigned> create_huge_page_arena();
+// The calling thread then allocates from `arena`, if there is one.
+void bind_thread_arena(std::optional<unsigned> arena);
 
 // Returns free pages to the system within 1 s instead of 10 s. The buffers that a storage node
 // frees during a load vary in size, so few are reused. See journal/design/resident-memory.md.

@@ -7,6 +7,7 @@
 
 #include "api/http/registry_client.h"
 #include "api/http/routes/source_routes.h"
+#include "base/metric_writer.h"
 #include "config/data_directory.h"
 #include "io/loop_visit.h"
 #include "io/thread_scheduling.h"
@@ -49,6 +50,17 @@ std::map<ServerId, std::size_t> rank_gateways(std::vector<ServerDescriptor> serv
   return ranks;
 }
 
+void collect_thread_metrics(const LoopThreadPool& threads, MetricSamples& samples) {
+  MetricWriter writer(samples);
+  writer.add_counter("worker_takeovers_total",
+                     "Times that a standby thread took over a worker from a stalled thread.",
+                     threads.get_takeover_count());
+  writer.add_counter("standby_wakeups_total", "Wake-ups of the workers' standby threads.",
+                     threads.get_wake_up_count());
+  writer.add_counter("standby_late_wakeups_total", "Those that were more than 0.5 ms late.",
+                     threads.get_late_wake_up_count());
+}
+
 }  // namespace
 
 NodeProcess::NodeProcess(const ClusterConfig& config, const NodeConfig& node,
@@ -74,7 +86,8 @@ NodeProcess::NodeProcess(const ClusterConfig& config, const NodeConfig& node,
                 node.server.name);
   spdlog::set_level(spdlog::level::from_str(settings_.process.log_level));
   request_time_slice(settings_.process.time_slice_us * 1us);
-  if (node.server.is_gateway && thread_counts_.worker_count == 0) allocate_from_huge_pages();
+  if (node.server.is_gateway && thread_counts_.worker_count == 0)
+    bind_thread_arena(create_huge_page_arena());
   if (node.server.is_storage && !node.server.is_sequencer) shorten_free_page_retention();
   if (node.server.is_sequencer) retain_large_free_extents();
   endpoint_.messenger.register_handler<ServerReportRequest>(
@@ -92,7 +105,7 @@ NodeProcess::NodeProcess(const ClusterConfig& config, const NodeConfig& node,
     listen_with_retries(
         [&] { return endpoint_.network.listen_on(node.get_listen_address(node.server.address)); });
     if (gateway_) listen_for_clients(node);
-    for (const auto& worker : workers_) worker->start_thread(loop_);
+    if (!workers_.empty()) start_worker_threads();
   } catch (const std::exception&) {
     stop_loops();
     throw;
@@ -102,7 +115,7 @@ NodeProcess::NodeProcess(const ClusterConfig& config, const NodeConfig& node,
 NodeProcess::~NodeProcess() { stop_loops(); }
 
 void NodeProcess::stop_loops() {
-  for (const auto& worker : workers_) worker->stop_thread();
+  worker_threads_.reset();
   if (sources_) sources_->join_threads();
   loop_.discard_pending_tasks();
   for (EpollEventLoop& loop : worker_loops_) loop.discard_pending_tasks();
@@ -194,6 +207,22 @@ void NodeProcess::create_workers(const ClusterConfig& config) {
   route_reads_to_workers(workers_.size());
 }
 
+void NodeProcess::start_worker_threads() {
+  std::vector<EpollEventLoop*> loops;
+  std::vector<std::optional<unsigned>> arenas;
+  for (EpollEventLoop& loop : worker_loops_) {
+    loops.push_back(&loop);
+    arenas.push_back(gateway_ ? create_huge_page_arena() : std::nullopt);
+  }
+  const auto attach_thread = [arenas](std::size_t index) { bind_thread_arena(arenas[index]); };
+  const auto handle_failure = [this](const Error& error) {
+    loop_.post_task([this, reason = error.message] { loop_.stop_with_failure(reason); });
+  };
+  worker_threads_.emplace(loops, "worker",
+                          LoopThreadPool::Callbacks{attach_thread, handle_failure});
+  for (const auto& worker : workers_) worker->report_load_to(*worker_threads_);
+}
+
 void NodeProcess::route_reads_to_workers(std::size_t active_count) {
   const TcpNetwork::ConnectionRouter router =
       [this, active_count,
@@ -265,6 +294,7 @@ MetricSamples NodeProcess::collect_main_metrics() const {
   if (sources_) sources_->supervisor.collect_metrics(samples);
   if (client_servers_) client_servers_->collect_metrics(samples);
   if (clients_) clients_->collect_metrics(samples);
+  if (worker_threads_) collect_thread_metrics(*worker_threads_, samples);
   return samples;
 }
 

@@ -45,6 +45,7 @@ class NodeProcess {
   void drain_gateway();
   void start_roles(const NodeConfig& node, const std::string& config_path);
   void create_workers(const ClusterConfig& config);
+  void start_worker_threads();
   // Spreads the connections of other servers' workers over the first `active_count` workers.
   void route_reads_to_workers(std::size_t active_count);
   void listen_for_clients(const NodeConfig& node);
@@ -75,6 +76,7 @@ class NodeProcess {
   std::optional<ClientServers> client_servers_;  // Only without workers.
   std::vector<std::unique_ptr<Worker>> workers_;
   std::optional<ClientDistributor> clients_;
+  std::optional<LoopThreadPool> worker_threads_;
   std::optional<ProbeServer> probes_;
   // Never reset: a rebuild gives all servers recovering replicas at once, and they keep serving.
   bool have_replicas_caught_up_ = false;

@@ -1,7 +1,6 @@
 #include "server/peer_endpoint.h"
 
 #include "base/metric_writer.h"
-#include "base/shared_latch.h"
 #include "rpc/read_messages.h"
 
 namespace epochgraph {
@@ -49,11 +48,14 @@ void PeerEndpoint::collect_metrics(MetricSamples& samples) const {
                      iterations.get_slow_count(), labels);
   writer.add_counter("event_loop_idle_seconds_total", "Time in which the event loop slept.",
                      Seconds(loop.get_idle_time()).count(), labels);
+  writer.add_counter("event_loop_poll_seconds_total",
+                     "The part of the event loop's idle time in which it polled.",
+                     Seconds(loop.get_busy_poll_time()).count(), labels);
   writer.add_counter("event_loop_sends_total", "System calls that sent data to a node or a client.",
                      loop.get_send_count(), labels);
   writer.add_counter("event_loop_latch_sleeps_total",
                      "Times that the event loop slept on the latch of a partition.",
-                     get_thread_latch_counts().sleep_count, labels);
+                     loop.get_latch_sleep_count(), labels);
   writer.add_counter("peer_rejected_messages_total",
                      "Messages that were malformed or had no handler.",
                      messenger.get_rejected_message_count());

@@ -1,10 +1,13 @@
 #include "server/worker.h"
 
-#include <pthread.h>
-
-#include "server/heap_tuning.h"
-
 namespace epochgraph {
+namespace {
+
+constexpr Duration kLoadSampleInterval = 200ms;
+// Queries and other servers' reads in one interval. Fewer do not justify a polling CPU.
+constexpr std::uint64_t kMinLoadedRequestCount = 20;
+
+}  // namespace
 
 Worker::Worker(EpollEventLoop& loop, const ProcessContext& process, const ClusterConfig& config,
                std::uint32_t number, MainRoles main_roles, const HttpApi* main_api)
@@ -17,21 +20,16 @@ Worker::Worker(EpollEventLoop& loop, const ProcessContext& process, const Cluste
       process.credentials.get_access_control(), process.settings, process.memory);
 }
 
-void Worker::start_thread(EventLoop& main_loop) {
-  thread_ = std::thread([this, &main_loop] {
-    pthread_setname_np(pthread_self(), fmt::format("worker-{}", endpoint_.number).c_str());
-    if (client_servers_) allocate_from_huge_pages();
-    if (const Status status = endpoint_.loop.run_until_stopped(); !status) {
-      main_loop.post_task([&main_loop, reason = status.get_error().message] {
-        main_loop.stop_with_failure(reason);
-      });
-    }
-  });
+void Worker::report_load_to(LoopThreadPool& threads) {
+  endpoint_.loop.post_task([this, &threads] { sample_load(threads); });
 }
 
-void Worker::stop_thread() {
-  endpoint_.loop.request_stop();
-  if (thread_.joinable()) thread_.join();
+void Worker::sample_load(LoopThreadPool& threads) {
+  const std::uint64_t count =
+      roles_.get_query_count() + endpoint_.network.get_received_batched_count();
+  const std::uint64_t new_count = count - std::exchange(sampled_request_count_, count);
+  threads.set_loaded(endpoint_.loop, new_count >= kMinLoadedRequestCount);
+  endpoint_.loop.start_timer(kLoadSampleInterval, [this, &threads] { sample_load(threads); });
 }
 
 void Worker::set_connection_router(TcpNetwork::ConnectionRouter router) {

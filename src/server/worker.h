@@ -1,10 +1,10 @@
-// A thread with an event loop that serves its own clients' queries, and other servers' reads.
-// Threads: constructed, started and destroyed on the main thread; otherwise its own.
+// An event loop that serves its own clients' queries, and other servers' reads.
+// Threads: constructed and destroyed on the main thread; otherwise its loop's.
 #pragma once
 
 #include <optional>
-#include <thread>
 
+#include "io/loop_thread_pool.h"
 #include "server/client_servers.h"
 #include "server/peer_endpoint.h"
 #include "server/worker_roles.h"
@@ -17,10 +17,9 @@ class Worker {
   Worker(EpollEventLoop& loop, const ProcessContext& process, const ClusterConfig& config,
          std::uint32_t number, MainRoles main_roles, const HttpApi* main_api);
 
-  // A failure of the worker's loop stops `main_loop`.
-  void start_thread(EventLoop& main_loop);
-  // Must be called before the destruction.
-  void stop_thread();
+  // Tells `threads`, which runs the worker's loop, whenever the worker has many requests. May be
+  // called from any thread.
+  void report_load_to(LoopThreadPool& threads);
 
   // These may be called from any thread.
   EventLoop& get_loop() const { return endpoint_.loop; }
@@ -32,11 +31,13 @@ class Worker {
   void collect_metrics(MetricSamples& samples) const;
 
  private:
+  void sample_load(LoopThreadPool& threads);
+
   PeerEndpoint endpoint_;
   WorkerRoles roles_;
   std::optional<HttpApi> api_;
   std::optional<ClientServers> client_servers_;
-  std::thread thread_;
+  std::uint64_t sampled_request_count_ = 0;
 };
 
 }  // namespace epochgraph

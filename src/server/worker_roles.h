@@ -25,6 +25,7 @@ class WorkerRoles {
               const GatewaySettings& gateway_settings, const StorageSettings& storage_settings);
 
   QueryFrontend& get_frontend() { return *frontend_; }
+  std::uint64_t get_query_count() const { return frontend_ ? frontend_->get_query_count() : 0; }
   void collect_metrics(MetricSamples& samples) const;
 
  private:

@@ -288,6 +288,7 @@ void TcpNetwork::deliver_own_messages() {
 
 void TcpNetwork::deliver_frame(ServerId sender, const MessageFrame& frame) {
   ++received_message_count_;
+  if (frame.type == batched_type_) ++received_batched_count_;
   received_byte_count_ += frame.get_size();
   if (handler_ == nullptr || loop_.has_failed()) return;
   handler_->handle_message(sender, frame.type, frame.payload);

@@ -60,6 +60,7 @@ class TcpNetwork final : public Network {
   void set_log_binding(LogBinding& binding) { binding_ = &binding; }
   // Under load, messages of `type` wait for the WritePacer, or for another message to their peer.
   void set_batched_type(MessageType type) { batched_type_ = type; }
+  std::uint64_t get_received_batched_count() const { return received_batched_count_; }
   // Applies to the open connections of remote workers and to later ones. Nothing is lost when one
   // moves: later messages to its alias follow it. Without a router they stay on this network.
   void set_connection_router(ConnectionRouter router);
@@ -160,6 +161,7 @@ class TcpNetwork final : public Network {
   std::list<Connection*> unauthenticated_connections_;  // Inbound, the oldest first.
   std::string own_frames_;                              // Sent to this server itself.
   std::optional<MessageType> batched_type_;
+  std::uint64_t received_batched_count_ = 0;
   WritePacer pacer_;
   std::vector<Peer*> batching_peers_;  // While it is not empty, release_batches is scheduled.
   bool is_check_scheduled_ = false;

@@ -5,12 +5,14 @@ import json
 import signal
 import socket
 import threading
-from concurrent.futures import ThreadPoolExecutor
+import time
+from concurrent.futures import ThreadPoolExecutor, wait
 
 import pytest
 
 from harness.checked_load import CheckedLoad
 from harness.client import wait_until
+from harness.thread_stalls import stall_waiting_workers
 
 PIPELINE_DEPTH = 8
 
@@ -78,6 +80,36 @@ def test_connections_move_to_more_workers_under_load(start_cluster):
         return client.fetch_metric("http_moved_connections_total", "local")[0] >= 3
 
     wait_until(has_load_moved_connections, "moved connections")
+
+
+def test_standby_thread_serves_the_connections_of_a_stalled_worker(start_cluster):
+    cluster = start_servers(start_cluster, worker_threads=1)
+    client, pid = cluster.create_client(), cluster.get_nodes("gateway")[0]["pid"]
+    batch = {"queries": [{"query": "RETURN 1"}] * 32, "timeout_ms": 60_000}
+
+    def is_answered_during_stall() -> bool:
+        # The standbys watch only a worker that has many requests.
+        for _ in range(3):
+            client.send_request("POST", "/v1/queries", batch).get_success_body()
+        with ThreadPoolExecutor(1) as executor, stall_waiting_workers(pid) as stalled_count:
+            answer = executor.submit(client.fetch_rows, "RETURN 7", timeout_ms=60_000)
+            is_answered = stalled_count > 0 and bool(wait([answer], timeout=1).done)
+        assert answer.result() == [[7]]
+        return is_answered
+
+    with CheckedLoad(cluster):
+        for _ in range(5):
+            wait_until(is_answered_during_stall, "an answer during a stall")
+    assert client.fetch_metric("worker_takeovers_total", "local")[0] > 0
+
+    def is_at_rest() -> bool:
+        names = ["standby_wakeups_total", "event_loop_poll_seconds_total"]
+        first = [sum(client.fetch_metric(name, "local")) for name in names]
+        time.sleep(0.5)
+        last = [sum(client.fetch_metric(name, "local")) for name in names]
+        return last[0] == first[0] and last[1] - first[1] < 0.01
+
+    wait_until(is_at_rest, "an idle server without polls or wake-ups of standbys")
 
 
 def test_metrics_and_limits_cover_the_whole_process(start_cluster):

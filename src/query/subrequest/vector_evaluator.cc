@@ -1,6 +1,7 @@
 #include "query/subrequest/vector_evaluator.h"
 
 #include <algorithm>
+#include <atomic>
 #include <deque>
 
 #include "cypher/functions/function_tables.h"
@@ -26,11 +27,17 @@ struct MemoEntry {
   Lane result;
 };
 
+// An evaluator may continue on another thread, whose entries must not match its generation.
+std::uint64_t allocate_generation_range() {
+  static std::atomic<std::uint64_t> range_count = 0;
+  return range_count++ << 48;
+}
+
 // A query's own state leaves the CPU cache between its rounds, so all share these.
 struct Scratch {
   std::deque<ValueVector> vectors;
   std::vector<MemoEntry> memo = std::vector<MemoEntry>(1 << kMemoIndexBits);
-  std::uint64_t last_generation = 0;
+  std::uint64_t last_generation = allocate_generation_range();
 };
 
 Scratch& get_scratch() {

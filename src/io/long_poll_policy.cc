@@ -1,0 +1,50 @@
+#include "io/long_poll_policy.h"
+
+#include <algorithm>
+
+namespace epochgraph {
+namespace {
+
+constexpr double kSampleWeight = 0.5;
+// A quiet host has 1 to 2% of late wake-ups, and gains nothing from polling.
+constexpr double kStartLateShare = 0.04;
+constexpr double kStopLateShare = 0.02;
+// A hypervisor that takes more from running threads limits the machine's CPU time, which polling
+// would use up.
+constexpr double kMaxStolenShare = 0.04;
+constexpr double kMinSpareCpuCount = 0.5;
+constexpr Duration kMaxRetryDelay = 32s;
+// Polling that has lasted this long resets the retry delay.
+constexpr Duration kStableDuration = 2s;
+
+void update_average(double& average, double part, double total) {
+  if (total > 0) average += kSampleWeight * (part / total - average);
+}
+
+}  // namespace
+
+void LongPollPolicy::record_sample(const SchedulingSample& sample, double random_fraction) {
+  update_average(late_share_, sample.late_wake_up_count, sample.wake_up_count);
+  if (!is_polling_) {
+    time_to_retry_ = std::max(time_to_retry_ - kInterval, Duration());
+    is_polling_ = time_to_retry_ == Duration() && late_share_ >= kStartLateShare &&
+                  sample.spare_cpu_count >= kMinSpareCpuCount * (1 + sample.loaded_loop_count);
+    stolen_share_ = 0;
+    poll_duration_ = {};
+    return;
+  }
+  // A loop that rarely waits has few samples, and little to gain or to lose.
+  update_average(stolen_share_, sample.stolen_poll_time.count(),
+                 std::max(sample.poll_time, kInterval / 2).count());
+  poll_duration_ += kInterval;
+  if (poll_duration_ >= kStableDuration) retry_delay_ = kMinRetryDelay;
+  const bool is_harmful =
+      stolen_share_ > kMaxStolenShare || sample.spare_cpu_count < kMinSpareCpuCount;
+  is_polling_ = !is_harmful && late_share_ >= kStopLateShare;
+  if (!is_harmful) return;
+  // The servers of a host see the same spare CPUs, and must not all retry together.
+  time_to_retry_ = std::chrono::duration_cast<Duration>(retry_delay_ * (0.5 + random_fraction));
+  retry_delay_ = std::min(2 * retry_delay_, kMaxRetryDelay);
+}
+
+}  // namespace epochgraph

@@ -1,0 +1,34 @@
+// Measures how many more CPUs the process could use without taking them from anything else.
+// Threads: one at a time.
+#pragma once
+
+#include <string>
+#include <vector>
+
+#include "base/time.h"
+
+namespace epochgraph {
+
+class SpareCpuMeter {
+ public:
+  // Tests pass a `root_directory` that contains proc and sys.
+  explicit SpareCpuMeter(std::string root_directory = "");
+
+  // The mean since the previous call: the idle CPUs among those that the calling thread may use,
+  // or the least remainder of three quarters of a quota of its cgroups, if that is less. It is at
+  // most 0 for the first call, and if the kernel's counters are unreadable.
+  double measure_spare_cpus(MonotonicTime now);
+
+ private:
+  struct Cgroup {
+    std::string directory;
+    Duration cpu_time{};
+  };
+
+  const std::string root_directory_;
+  std::vector<Cgroup> cgroups_;  // That of the process, and its ancestors.
+  MonotonicTime time_ = MonotonicTime::max();
+  Duration idle_time_{};
+};
+
+}  // namespace epochgraph
