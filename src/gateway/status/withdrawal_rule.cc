@@ -10,7 +10,7 @@ constexpr std::ptrdiff_t kUnreadyShareDivisor = 3;
 constexpr Duration kMinExcessDelay = 3ms;
 
 // The delay from which a server is much slower than one with `delay`, minus `delay`.
-Duration compute_excess_threshold(Duration delay) { return delay / 2 + kMinExcessDelay; }
+Duration compute_excess_threshold(Duration delay) { return delay / 4 + kMinExcessDelay; }
 
 }  // namespace
 

@@ -46,16 +46,16 @@ class WithdrawalRuleTest : public testing::Test {
 TEST_F(WithdrawalRuleTest, NeedsThreeGatewaysAndALargeDifference) {
   EXPECT_THAT(apply_delays({0, 100}), IsEmpty());
   EXPECT_THAT(apply_delays({0, 0, 2}), IsEmpty());
-  EXPECT_THAT(apply_delays({40, 50, 70}), IsEmpty());
+  EXPECT_THAT(apply_delays({40, 50, 64}), IsEmpty());
   EXPECT_THAT(apply_delays({0, 90, 100}), IsEmpty());
   EXPECT_THAT(apply_delays({40, 50, 90}), ElementsAre(2));
 }
 
 TEST_F(WithdrawalRuleTest, ReturnsOnlyWellBelowTheThreshold) {
-  EXPECT_THAT(apply_delays({10, 10, 17}), IsEmpty());
-  EXPECT_THAT(apply_delays({10, 10, 19}), ElementsAre(2));
-  EXPECT_THAT(apply_delays({10, 10, 14}), ElementsAre(2));
-  EXPECT_THAT(apply_delays({10, 10, 12}), IsEmpty());
+  EXPECT_THAT(apply_delays({10, 10, 15}), IsEmpty());
+  EXPECT_THAT(apply_delays({10, 10, 16}), ElementsAre(2));
+  EXPECT_THAT(apply_delays({10, 10, 13}), ElementsAre(2));
+  EXPECT_THAT(apply_delays({10, 10, 11}), IsEmpty());
 }
 
 TEST_F(WithdrawalRuleTest, OnlyAMuchSlowerGatewayDisplacesAnotherFromTheSlowestThird) {
