@@ -23,11 +23,11 @@ class ReadDispatcherTest : public testing::Test, public ReadListener {
     cluster.run_for(100ms);
   }
 
-  Result<std::uint64_t> start_read(Epoch epoch = Epoch(3)) {
+  Result<std::uint64_t> start_read(Epoch epoch = Epoch(3), Duration timeout = 10s) {
     std::string payload = "rows";
     const MonotonicTime now = context.loop.get_time();
-    return dispatcher.start_read({.listener = this, .epoch = epoch, .deadline = now + 10s}, payload,
-                                 now);
+    return dispatcher.start_read({.listener = this, .epoch = epoch, .deadline = now + timeout},
+                                 payload, now);
   }
   void run_reads(int count, Duration interval = 1ms) {
     for (int index = 0; index < count; ++index) {
@@ -150,14 +150,11 @@ TEST_F(ReadDispatcherTest, HedgeLeavesTimeBeforeTheDeadline) {
   }
   ASSERT_GT(dispatcher.get_hedge_delay(), 100ms);
 
-  std::string payload = "rows";
-  const MonotonicTime now = context.loop.get_time();
   const int previous_count = reply_count;
   cluster.simulator.network.message_filter = [](ServerId, ServerId, MessageType type, auto) {
     return type != ReadRequest::kType;
   };
-  ASSERT_TRUE(dispatcher.start_read({.listener = this, .epoch = Epoch(3), .deadline = now + 100ms},
-                                    payload, now));
+  ASSERT_TRUE(start_read(Epoch(3), 100ms));
   cluster.run_for(1ms);
   cluster.simulator.network.message_filter = nullptr;
   cluster.run_for(40ms);
@@ -281,6 +278,19 @@ TEST_F(ReadDispatcherTest, LongReadIsHedgedOnlyIfItsServerFallsSilent) {
   cluster.get_loop(kReplicas[0]).pause_tasks();
   cluster.run_for(300ms);
   EXPECT_EQ(reply_count, 1);
+}
+
+TEST_F(ReadDispatcherTest, LongReadLeavesAPausedServerBeforeItsDeadline) {
+  cluster.replicas[kReplicas[0]] = {.delay = 150ms, .defers_reads = true};
+  ASSERT_TRUE(start_read(Epoch(3), 200ms));
+  cluster.run_for(200ms);
+  EXPECT_EQ(get_read_count(1), 0);
+
+  ASSERT_TRUE(start_read(Epoch(3), 200ms));
+  cluster.run_for(5ms);
+  cluster.get_loop(kReplicas[0]).pause_tasks();
+  cluster.run_for(70ms);
+  EXPECT_EQ(reply_count, 2);
 }
 
 TEST_F(ReadDispatcherTest, LongReadIsHedgedWhileOnlyItsReplicaIsCold) {
