@@ -37,8 +37,10 @@ The metric of rounds counts a tree as one round.
 ## When it is used
 
 Forwarding costs CPU and saves nothing on a fast network. A gateway uses it while its fastest remote read
-takes at least 400 µs, and while it reads from 2 to 12 other servers. With more, trees would have many more
-messages than rounds have. Both limits are estimates.
+takes at least 400 µs, and while it reads from 2 to 64 servers. Both limits are estimates.
+
+The upper one was 12, on the guess that wider trees have many more messages than rounds have. It is the other way round, because rows seldom share a server when there are many.
+In the [simulated cluster](slow-machines.md#the-simulated-cluster) without stalls, forwarding added 9% reads with 20 partitions and 3% with 60. With 60 it took the p50 from 6.6 to 5.5 ms, and the p99 from 9.9 to 8.2 ms.
 
 A link between two storage servers can fail while the gateway reaches both. If more than 10% of the trees
 time out, forwarding is suspended for 250 ms, and four times as long after each recurrence, up to 30 s.

@@ -20,7 +20,9 @@ struct QueryBatchOutcome {
 
 class HopForwardingTest : public testing::TestWithParam<std::uint64_t> {
  protected:
-  HopForwardingTest() {
+  explicit HopForwardingTest(const ClusterShape& shape = {.storage_count = 12,
+                                                          .partition_count = 8})
+      : cluster_(simulator_, history_, shape, {.max_worker_count = 3}) {
     simulator_.network.conditions = kSlowNetwork;
     simulator_.network.message_filter = [this](ServerId, ServerId, MessageType type,
                                                std::string_view payload) {
@@ -83,8 +85,7 @@ class HopForwardingTest : public testing::TestWithParam<std::uint64_t> {
 
   Simulator simulator_{GetParam()};
   History history_{1, 60s};
-  SimulatedCluster cluster_{
-      simulator_, history_, {.storage_count = 12, .partition_count = 8}, {.max_worker_count = 3}};
+  SimulatedCluster cluster_;
   Workload workload_{simulator_, cluster_, history_};
   FaultInjector faults_{simulator_, cluster_, workload_};
   std::uint64_t branch_count_ = 0;
@@ -102,6 +103,20 @@ TEST_P(HopForwardingTest, SavesTripsAndKeepsAnswers) {
   EXPECT_GT(std::ranges::max(baseline.path_counts), 0);
   EXPECT_EQ(baseline.branch_count, 0U);
   EXPECT_GE(forwarded.branch_count, forwarded.path_counts.size() / 2);
+  EXPECT_LT(forwarded.total_latency, baseline.total_latency * 0.9);
+}
+
+class WideHopForwardingTest : public HopForwardingTest {
+ protected:
+  WideHopForwardingTest()
+      : HopForwardingTest({.storage_count = 16, .partition_count = 16, .replica_count = 1}) {}
+};
+INSTANTIATE_TEST_SUITE_P(Seeds, WideHopForwardingTest, testing::Values(1));
+
+TEST_P(WideHopForwardingTest, SavesTripsAmongSixteenServers) {
+  const QueryBatchOutcome baseline = measure_baseline();
+  const QueryBatchOutcome forwarded = run_query_batch("");
+  EXPECT_EQ(forwarded.path_counts, baseline.path_counts);
   EXPECT_LT(forwarded.total_latency, baseline.total_latency * 0.9);
 }
 

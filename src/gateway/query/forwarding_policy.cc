@@ -12,7 +12,8 @@ constexpr Duration kMinWindowDuration = 250ms;
 constexpr int kMinWindowSampleCount = 16;
 // Enough for two forwarded hops among four or five servers.
 constexpr std::uint32_t kMaxForwardedRequestCount = 24;
-constexpr std::size_t kMaxServerCount = 12;
+// Each request lists the servers, and each of them gets an announcement every second.
+constexpr std::size_t kMaxServerCount = 64;
 constexpr Duration kUpdateInterval = 10ms;
 constexpr Duration kAnnouncementInterval = 1s;
 // More timeouts suggest a fault between two storage servers, which direct reads would not notice.
@@ -52,11 +53,12 @@ void ForwardingPolicy::update_servers(std::uint32_t partition_count, MonotonicTi
       std::ssize(servers) - std::ranges::count(servers, context_.server_id) < 2) {
     servers.clear();
   }
-  if (servers == forwarding_.servers && now < next_announcement_time_) return;
-  next_announcement_time_ = now + kAnnouncementInterval;
-  forwarding_.servers = std::move(servers);
+  const bool is_due = now >= next_announcement_time_;
+  if (is_due) next_announcement_time_ = now + kAnnouncementInterval;
+  const auto previous_servers = std::exchange(forwarding_.servers, std::move(servers));
   for (const ServerId server : forwarding_.servers) {
-    context_.messenger.send_message(server, ReplyRouteAnnouncement{forwarding_.route_key});
+    if (is_due || std::ranges::count(previous_servers, server) == 0)
+      context_.messenger.send_message(server, ReplyRouteAnnouncement{forwarding_.route_key});
   }
 }
 
