@@ -12,9 +12,9 @@ the property may have existed at that import, or have been added and dropped aft
 so without the query every key column of the type `timestamp` or `float` would be refused once.
 
 **Cost.** Up to one query for each key column and one for the type, once. With 4 million edges on a busy machine, it took 3 ms if the edges had the property, and 0.4 to 0.6 s if none had.
-A query that fails, as by its timeout of 60 s, fails the import. A property that 0.3.0 loaded with only nulls is taken as added; a null has the same hash in both types, unless the file spells it `NULL`.
+A query that fails, as by its timeout of 60 s, fails the import. [WRONG-271](WRONG-271-key-column-of-nulls.md) has the rules for nulls, and [CRASH-272](CRASH-272-key-property-of-an-old-drop.md) those for an old drop.
 
-**Open.** The added property is not noticed if another writer has set it on an edge, or if the token lacks the role `read`. Refusing such a token would stop every scheduled import with a typed key column at the upgrade.
+**Open.** The added property is not noticed if another writer has set it on an edge, if the files have only nulls for it, or if the token lacks the role `read`. Refusing such a token would stop every scheduled import with a typed key column at the upgrade.
 
 **Test.** `test_key_of_release_030_outlives_a_new_property` and `test_dropped_key_property_needs_a_command_of_release_030` in `tests/cluster/imports/test_import_records.py`;
 `step_key_property_that_is_added_before_a_record` with the release binary. `tests/known_bugs/test_import_inputs.py` has the case of another writer.

@@ -12,6 +12,6 @@
 The newest skips declared entries when it normalizes a schema.
 
 **Cost.** The Python serializer counts the entry types for a text too, so the source must now say which applies (WRONG-130). That includes a source with `legacy_ids`, which at first kept the counting of 0.3.0.
-An existing source of a Python producer therefore halts once if a message has two readings, and the field needs cluster version 5. Other messages are read without it.
+An existing source of a Python producer therefore halts once if a message has two readings, from [cluster version 5](CRASH-271-protobuf-halt-during-an-upgrade.md) on. Other messages are read without it.
 
 **Test.** `ProtobufIndexesCountTheDeclaredMessages`, `ProtobufEqualsItsLibrary`, `test_legacy_source_halts_at_ambiguous_indexes`.

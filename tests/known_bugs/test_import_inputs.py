@@ -5,8 +5,12 @@ from pathlib import Path
 import pytest
 
 from cluster.imports.test_import_records import (
+    append_null_fee_of_release_030,
     append_run_of_release_030,
+    count_edges,
     put_edge_properties,
+    run_import,
+    write_fees,
     write_transfers,
 )
 from harness.cluster import Cluster, run_command
@@ -70,3 +74,12 @@ def test_key_outlives_a_property_that_a_stream_sets(keyed_cluster: Cluster, tmp_
     event = upsert_edge("SENT", ("A", 3), ("A", 4), amount=1.0) | {"id": 1}
     keyed_cluster.create_client().append_events([event], "live")
     assert import_and_count_edges(keyed_cluster, tmp_path / "a.csv", 2, "UTC") <= 3
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="WRONG-271")
+def test_key_of_nulls_outlives_a_file_without_nulls(keyed_cluster: Cluster, tmp_path: Path) -> None:
+    put_edge_properties(keyed_cluster, tmp_path, {"at": "timestamp", "fee": "float"})
+    append_null_fee_of_release_030(keyed_cluster.create_client())
+    for fee in ["2.5", "NULL"]:
+        run_import(keyed_cluster, *write_fees(tmp_path / "a.csv", fee))
+    assert count_edges(keyed_cluster) == 3

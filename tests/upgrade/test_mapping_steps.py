@@ -3,11 +3,15 @@
 import base64
 from typing import Callable, Iterator
 
-from harness.cluster import Cluster
+from cluster.kafka.test_kafka import kafka  # noqa: F401
+from cluster.kafka.test_kafka_registry import PASSWORD, registry  # noqa: F401
+from harness.client import wait_until
+from harness.cluster import BINARY, Cluster
 from harness.events import upsert_node
 from harness.kafka_mock import MockKafka
-from harness.kafka_source import Source
+from harness.kafka_source import Source, fetch_person_ids
 from upgrade.steps import SMALL_LAYOUT, Upgrade, list_steps, run_upgrade
+from upgrade.test_upgrade import get_cluster_version, restart_node, select_binary  # noqa: F401
 
 PLACEHOLDER = "__debezium_unavailable_value"
 
@@ -99,3 +103,41 @@ def step_placeholder_without_an_envelope(upgrade: Upgrade) -> Iterator[None]:
 
 def test_mapping_steps(start_cluster: Callable[..., Cluster]) -> None:
     run_upgrade(start_cluster, list_steps(globals()), **SMALL_LAYOUT)
+
+
+def test_protobuf_indexes_count_maps_until_a_put_can_choose(
+    select_binary, start_cluster, kafka, registry  # noqa: F811
+) -> None:
+    cluster = start_cluster(gateways=1, **SMALL_LAYOUT)
+    Upgrade(cluster).extend_schema(Person={"id": "int"})
+    schema = """syntax = "proto3"; message P { map<string, string> tags = 1;
+        message A { int32 id = 1; } message B { int32 size = 1; int32 id = 2; } }"""
+    registry.responses["/schemas/ids/1"] = {"schemaType": "PROTOBUF", "schema": schema}
+    kafka.create_topic("people", 1)
+    url = f"http://127.0.0.1:{registry.server_port}"
+    definition = {
+        "schema_registry": {"url": url, "username": "scorer", "password": PASSWORD},
+        "value_format": "protobuf",
+        "mapping": [upsert_node(("Person", "value.id"))],
+    }
+
+    def produce_person(person_id: int) -> Source:
+        """Sends an A, with the message indexes [0, 1] of Confluent's Python serializer."""
+        kafka.produce_messages("people", 0, [bytes([0, 0, 0, 0, 1, 4, 0, 2, 8, person_id])])
+        return Source(cluster.create_client(), "people", kafka.brokers)
+
+    source = produce_person(1)
+    source.put_definition(**definition)
+    source.wait_for_offsets([1])
+    select_binary(BINARY)
+    for role in ("sequencer", "gateway"):
+        restart_node(cluster, cluster.get_nodes(role)[0]["id"])
+    produce_person(2).wait_for_offsets([2])
+
+    restart_node(cluster, cluster.get_nodes("storage")[0]["id"])
+    wait_until(lambda: get_cluster_version(cluster) == 5, "raised version")
+    source = produce_person(3)
+    source.wait_for_state("halted", "protobuf_counts_maps")
+    source.put_definition(**definition, protobuf_counts_maps=True)
+    source.wait_for_offsets([3])
+    assert fetch_person_ids(cluster.create_client()) == [1, 2, 3]

@@ -28,9 +28,13 @@ Record read_record(ByteReader& reader) {
 
 Status MessageConverter::set_catalog(const CatalogPtr& catalog) {
   if (catalog == catalog_) return {};
-  if (!definition_.mapping.empty() && (!catalog_ || catalog_->schema != catalog->schema)) {
+  if (!definition_.mapping.empty() && (!catalog_ || catalog_->schema != catalog->schema ||
+                                       catalog_->cluster_version != catalog->cluster_version)) {
     MappingOptions options = definition_.get_mapping_options();
     options.registry = registry_;
+    // No PUT could end a halt yet, and gateways of release 0.3.0 count the entries.
+    if (catalog->cluster_version < kFifthClusterVersion)
+      options.value_rules.counts_map_entries = true;
     auto mapper = MessageMapper::compile_mapping(definition_.mapping, catalog, options);
     if (!mapper) return make_mapping_halt(mapper.get_error().message);
     mapper_ = *std::move(mapper);

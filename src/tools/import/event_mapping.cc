@@ -171,7 +171,8 @@ void EventMapping::refuse_title(std::uint64_t line) const {
 }
 
 CsvBlockObservations EventMapping::create_observations() const {
-  return {.key_spellings = std::vector<KeySpellings>(id_fields_.size())};
+  return {.key_spellings = std::vector<KeySpellings>(id_fields_.size()),
+          .key_value_counts = std::vector<std::uint64_t>(id_fields_.size())};
 }
 
 DerivedEdgeKey EventMapping::create_edge_key(CsvBlockObservations* observed) const {
@@ -182,6 +183,7 @@ DerivedEdgeKey EventMapping::create_edge_key(CsvBlockObservations* observed) con
 
 // append_event has already validated the endpoints, which are the first two fields.
 Status EventMapping::read_edge_key(ValueReader read_value, DerivedEdgeKey& key,
+                                   CsvBlockObservations& observed,
                                    std::size_t& column_index) const {
   key.set_endpoints(*read_value(fields_[0]), *read_value(fields_[1]));
   bool has_value = id_fields_.empty();
@@ -189,7 +191,10 @@ Status EventMapping::read_edge_key(ValueReader read_value, DerivedEdgeKey& key,
     column_index = *field.column_index;
     const Result<Scalar> value = read_value(field);
     RETURN_IF_ERROR(value);
-    has_value |= value->type == ScalarType::kString ? !value->text.empty() : !value->is_null();
+    if (value->type == ScalarType::kString ? !value->text.empty() : !value->is_null()) {
+      has_value = true;
+      ++observed.key_value_counts[*field.key_index];
+    }
     key.add_value(*value);
   }
   if (has_value) return {};
@@ -204,7 +209,7 @@ Status EventMapping::append_event(std::uint64_t seq, ValueReader read_value, Der
   for (const EventField& field : std::span(fields_).first(header_.get_key_count())) {
     events += field.prefix;
     if (!field.column_index) {
-      RETURN_IF_ERROR(read_edge_key(read_value, key, column_index));
+      RETURN_IF_ERROR(read_edge_key(read_value, key, observed, column_index));
       const std::int64_t id = key.compute_id();
       JsonWriter writer(events);
       field.type == ScalarType::kInt ? writer.write_integer(id)

@@ -42,8 +42,9 @@ struct CsvBlockObservations {
   std::uint64_t skipped_title_line = 0;  // A repeated title that no header follows in the block.
   std::uint64_t final_title_line = 0;    // The last row, if CsvHeader::may_be_title.
   bool has_changed_value = false;        // CsvOptions::has_legacy_values would change a value.
-  std::array<std::uint8_t, 3> id_formats{};  // Sets of IdFormat, as list_id_columns orders them.
-  std::vector<KeySpellings> key_spellings;   // Of each column of --id-from.
+  std::array<std::uint8_t, 3> id_formats{};     // Sets of IdFormat, as list_id_columns orders them.
+  std::vector<KeySpellings> key_spellings;      // Of each column of --id-from.
+  std::vector<std::uint64_t> key_value_counts;  // Likewise; see KeyColumn::value_count.
 };
 
 // A column of --id-from.
@@ -53,6 +54,7 @@ struct KeyColumn {
   ScalarType type = ScalarType::kString;
   KeySpellings spellings;
   std::uint64_t property_hash = 0;  // Of its property's name instead, if it has a property.
+  std::uint64_t value_count = 0;    // The rows in which it is neither null nor empty.
 };
 
 // The id of a file's node or edge, or an endpoint.
@@ -80,7 +82,7 @@ class EventMapping {
   virtual std::uint64_t count_lines(const RowBlock& block, std::size_t begin_offset,
                                     std::size_t end_offset) const = 0;
   [[noreturn]] void refuse_title(std::uint64_t line) const;
-  // Without their spellings.
+  // Without their spellings and value counts.
   std::vector<KeyColumn> list_key_columns() const;
   // Without their formats.
   std::vector<IdColumn> list_id_columns() const;
@@ -140,7 +142,7 @@ class EventMapping {
   void check_partition_cells() const;
   CsvValueFormat select_value_format(std::size_t column_index) const;
   Status check_suspect_text(const CsvCell& cell, bool is_id) const;
-  Status read_edge_key(ValueReader read_value, DerivedEdgeKey& key,
+  Status read_edge_key(ValueReader read_value, DerivedEdgeKey& key, CsvBlockObservations& observed,
                        std::size_t& column_index) const;
   Status append_properties(ValueReader read_value, std::string& events,
                            std::size_t& column_index) const;

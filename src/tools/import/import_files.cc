@@ -290,8 +290,10 @@ std::vector<FileSummary> ImportFiles::summarize_files() const {
       file.has_changed_value |= observed.has_changed_value;
       for (std::size_t index = 0; index < file.id_columns.size(); ++index)
         file.id_columns[index].formats |= observed.id_formats[index];
-      for (std::size_t index = 0; index < file.key_columns.size(); ++index)
+      for (std::size_t index = 0; index < file.key_columns.size(); ++index) {
         file.key_columns[index].spellings.add_spellings(observed.key_spellings[index]);
+        file.key_columns[index].value_count += observed.key_value_counts[index];
+      }
       checksum.add_word(block->event_hash);
       prefix_checksum.add_word(block->event_hash);
     }

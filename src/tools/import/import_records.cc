@@ -192,6 +192,13 @@ void ImportRecords::add_record(const std::string& name,
   }
 }
 
+bool ImportRecords::has_unrecorded_run_before_drop(const Schema& schema) const {
+  return std::ranges::any_of(streams_.get_accepted_seqs(), [&](const auto& entry) {
+    return lacks_records(entry.first, streams_) &&
+           !has_change_count(entry.first, schema.destructive_change_count);
+  });
+}
+
 std::uint8_t ImportRecords::get_id_formats(const IdColumn& column) const {
   const auto stored = formats_.find(column.owner_hash);
   return stored != formats_.end() ? stored->second.formats : 0;

@@ -45,6 +45,8 @@ class ImportRecords {
   std::vector<RecordedFile> identify_files(const ImportFiles& files) const;
   // A stream whose files may have no records, such as a run of release 0.3.0.
   const std::optional<std::string>& get_unrecorded_run() const { return unrecorded_run_; }
+  // Whether such a stream may be older than the last destructive change of `schema`.
+  bool has_unrecorded_run_before_drop(const Schema& schema) const;
   // The IdFormat bits that are recorded for the label or edge type.
   std::uint8_t get_id_formats(const IdColumn& column) const;
   bool has_key_record(const KeyColumn& column) const { return find_key_record(column) != nullptr; }

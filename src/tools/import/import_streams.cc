@@ -103,6 +103,13 @@ bool may_be_legacy_import(const std::string& name) {
          name.starts_with(kRecoveredStreamPrefix);
 }
 
+bool has_change_count(const std::string& name, std::uint64_t destructive_change_count) {
+  const std::string suffix = find_import_suffix(name).value_or("");
+  return has_known_suffix(suffix) &&
+         suffix.substr(0, suffix.find(kShardInfix)).substr(kStreamSuffix.size()) ==
+             format_change_suffix(destructive_change_count);
+}
+
 ImportStreams fetch_import_streams(ApiClient& client, Duration retry_duration) {
   AcceptedSeqs accepted_seqs;
   bool has_suppressions = false;
@@ -168,10 +175,7 @@ std::vector<ImportStreams::Run> ImportStreams::list_runs(const ImportIdentity& i
     Run& run = runs.emplace_back(Run{.stream = name});
     std::from_chars(name.data() + prefix.size(), name.data() + name.size(), run.number);
     run.is_complete = is_shard_record(name) || accepted_seq >= import.row_count;
-    const std::string suffix =
-        find_import_suffix(name).value_or(std::string(kStreamSuffix)).substr(kStreamSuffix.size());
-    run.has_current_schema = suffix.substr(0, suffix.find(kShardInfix)) ==
-                             format_change_suffix(import.destructive_change_count);
+    run.has_current_schema = has_change_count(name, import.destructive_change_count);
   }
   std::ranges::stable_sort(runs, {}, &Run::number);
   return runs;

@@ -39,6 +39,8 @@ bool is_import_stream(const std::string& name);
 
 // Whether the stream is a run that ends in -v2, or `backup recover` may have lost one.
 bool may_be_legacy_import(const std::string& name);
+// Whether `name` is a run that began after that many destructive schema changes.
+bool has_change_count(const std::string& name, std::uint64_t destructive_change_count);
 
 inline constexpr std::string_view kRecordInfix = "-0-v3-record-";
 

@@ -46,6 +46,23 @@ std::vector<Schema> list_earlier_schemas(const Schema& schema, const FileSummary
   return schemas;
 }
 
+struct KeyCellCounts {
+  std::uint64_t value_count = 0;
+  std::uint64_t null_count = 0;
+};
+
+// By KeyColumn::name_hash.
+std::map<std::uint64_t, KeyCellCounts> count_key_cells(const std::vector<FileSummary>& files) {
+  std::map<std::uint64_t, KeyCellCounts> counts;
+  for (const FileSummary& file : files) {
+    for (const KeyColumn& key : file.key_columns) {
+      counts[key.name_hash].value_count += key.value_count;
+      counts[key.name_hash].null_count += file.row_count - key.value_count;
+    }
+  }
+  return counts;
+}
+
 // `index` is that of FileSummary::id_columns.
 const std::string& get_id_owner(const ImportSource& source, std::size_t index) {
   if (!source.is_edge_file() || index > 1) return source.name;
@@ -179,17 +196,23 @@ bool ValidatedImport::recover_key_types(const ImportStreams& streams, CsvOptions
 void ValidatedImport::infer_key_types(const ImportRecords& records, EdgeProbe& edges,
                                       CsvOptions& options) const {
   const Schema& schema = reading_->schema;
-  for (const FileSummary& file : get_files().summarize_files()) {
+  const bool has_run_before_drop = records.has_unrecorded_run_before_drop(schema);
+  const std::vector<FileSummary> files = get_files().summarize_files();
+  const std::map<std::uint64_t, KeyCellCounts> cell_counts = count_key_cells(files);
+  for (const FileSummary& file : files) {
     const std::string& type = file.header->get_source().name;
     for (const KeyColumn& key : file.key_columns) {
       if (records.has_key_record(key)) continue;
       const CsvColumn& column = file.header->get_columns()[key.column_index];
       const auto& properties = schema.get_edge_type(schema.find_edge_type(type).value()).properties;
       const auto dropped = std::ranges::find_if(properties, [&](const PropertyDefinition& entry) {
-        return entry.is_dropped && entry.type != ScalarType::kString &&
+        return has_run_before_drop && entry.is_dropped && entry.type != ScalarType::kString &&
                is_column_of(column, entry.former_name.name);
       });
-      if (key.type == ScalarType::kString && dropped == properties.end()) continue;
+      const auto [value_count, null_count] = cell_counts.at(key.name_hash);
+      // A column of nulls stores no value, so the edges cannot contradict its property's type.
+      if (dropped == properties.end() && (key.type == ScalarType::kString || value_count == 0))
+        continue;
       // An import that hashed the column as its property's type also stored its values.
       std::optional<bool> has_value = false;
       if (find_property(properties, column.name) && !column.name.empty())
@@ -204,7 +227,17 @@ void ValidatedImport::infer_key_types(const ImportRecords& records, EdgeProbe& e
                         "if none of its rows will be imported again",
                         quote_text(dropped->former_name.name)));
       }
-      if (has_value == false) options.key_types[key.name_hash] = ScalarType::kString;
+      if (!has_value.has_value()) continue;
+      if (null_count > 0) {
+        file.header->throw_at(
+            0, key.column_index,
+            fmt::format("this column of --id-from has nulls, and no edge has its property {}, so "
+                        "version 0.3.0 may have hashed it as that property or as text. If the "
+                        "property existed at its imports, pass --new-ids once; otherwise, first "
+                        "import these files without the property, by skipping it with --column",
+                        quote_text(column.name)));
+      }
+      options.key_types[key.name_hash] = ScalarType::kString;
     }
   }
 }

@@ -49,7 +49,7 @@ class ValidatedImport {
   // Sets the key types under which release 0.3.0, which recorded none, has loaded the files.
   // Returns false if they match none of its runs.
   bool recover_key_types(const ImportStreams& streams, CsvOptions& options) const;
-  // Sets those under which it has loaded other files, and fails if a drop has hidden one.
+  // Sets those under which it has loaded other files, and fails if one is ambiguous.
   void infer_key_types(const ImportRecords& records, EdgeProbe& edges, CsvOptions& options) const;
   void match_id_formats(const ImportStreams& streams, const ImportRecords& records);
   // Fails at the first id column that has `format`.

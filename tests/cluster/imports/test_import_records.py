@@ -104,6 +104,54 @@ def test_dropped_key_property_needs_a_command_of_release_030(
     assert fetch_row(cluster, "MATCH ()-[s:SENT]->() RETURN count(s)") == [2]
 
 
+def write_fees(path: Path, *fees: str) -> list[str]:
+    rows = [f"1,2,r{index},{fee}\n" for index, fee in enumerate(fees)]
+    path.write_text("from,to,reference,fee\n" + "".join(rows))
+    return ["--edges", f"SENT:A:A={path}", "--id-from", "reference,fee"]
+
+
+def append_null_fee_of_release_030(client: Client, suffix: str = "") -> None:
+    """The id is the one that 0.3.0 made of the first row of write_fees, with a null fee."""
+    event = upsert_edge("SENT", ("A", 1), ("A", 2)) | {"id": 280519657228252165}
+    client.append_events([event], "import-0123456789abcdef-run1-v2" + suffix)
+
+
+def count_edges(cluster: Cluster) -> int:
+    return fetch_row(cluster, "MATCH ()-[s:SENT]->() RETURN count(s)")[0]
+
+
+def test_key_column_of_nulls_keeps_the_type_of_its_property(cluster: Cluster, tmp_path: Path):
+    put_edge_properties(cluster, tmp_path, {"at": "timestamp", "fee": "float"})
+    append_null_fee_of_release_030(cluster.create_client())
+    for last_fee in ["\\N", "2.5", "2.50"]:
+        run_import(cluster, *write_fees(tmp_path / "a.csv", "NULL", last_fee))
+    assert count_edges(cluster) == 3
+
+
+@pytest.mark.parametrize(
+    ("options", "expected_count"), [(["--new-ids"], 2), (["--column", "fee="], 3)]
+)
+def test_first_value_among_nulls_needs_a_key_type(
+    cluster: Cluster, tmp_path: Path, options: list[str], expected_count: int
+):
+    put_edge_properties(cluster, tmp_path, {"at": "timestamp", "fee": "float"})
+    append_null_fee_of_release_030(cluster.create_client())
+    arguments = write_fees(tmp_path / "a.csv", "NULL", "2.50")
+    assert "pass --new-ids once" in get_refusal(cluster, *arguments)
+    run_import(cluster, *arguments, *options)
+    run_import(cluster, *arguments)
+    row = fetch_row(cluster, "MATCH ()-[s:SENT]->() RETURN count(s), sum(s.fee)")
+    assert row == [expected_count, 2.5]
+
+
+def test_key_property_that_was_dropped_before_release_030_ran(cluster: Cluster, tmp_path: Path):
+    for properties in [{"at": "timestamp", "fee": "float"}, {"at": "timestamp"}]:
+        put_edge_properties(cluster, tmp_path, properties)
+    append_null_fee_of_release_030(cluster.create_client(), "-c1")
+    run_import(cluster, *write_fees(tmp_path / "a.csv", "", "2.50"))
+    assert count_edges(cluster) == 2
+
+
 def test_new_file_after_release_030_needs_no_query_role(start_cluster, monkeypatch, tmp_path: Path):
     cluster = start_cluster_with_tokens(start_cluster, monkeypatch)
     client = Client(cluster.create_client().address, token=ADMIN_TOKEN)
@@ -188,6 +236,20 @@ def test_extended_or_compressed_file_adds_no_row_again(cluster: Cluster, tmp_pat
     for text in ["id,total\n4,1", "id,total\n4,10"]:
         run_import(cluster, *write_file("c.csv", text))
     assert fetch_row(cluster, "MATCH (a:A) RETURN sum(a.total)") == [70_014]
+
+
+@pytest.mark.parametrize("encoding", ["utf-16-le", "utf-16-be"])
+def test_prefix_of_a_utf16_file_ends_at_a_line_break(cluster, tmp_path: Path, encoding: str):
+    def write_rows(rows: str) -> list[str]:
+        path = tmp_path / "a.csv"
+        path.write_text("\ufeffid,total\r\n" + rows, encoding)
+        return ["--nodes", f"A={path}"]
+
+    for rows in ["1,1", "1,10", "2,100\r\n"]:
+        run_import(cluster, *write_rows(rows))
+    for rows in ["1,10\r\n3,1", "2,100\r\n3,1"]:
+        assert "its first rows" in get_refusal(cluster, *write_rows(rows))
+    assert fetch_row(cluster, "MATCH (a:A) RETURN sum(a.total)") == [111]
 
 
 def test_file_loads_with_other_endpoint_columns(cluster: Cluster, tmp_path: Path):
