@@ -110,8 +110,7 @@ def test_avro_field_renamed_without_an_alias_is_noticed(
     assert wait_for_first_message(source)["state"] == "halted"
 
 
-@expect_failure("R39")
-def test_migrated_null_removes_its_property(tmp_path: Path, kafka) -> None:  # noqa: F811
+def preview_legacy_entry(tmp_path: Path, brokers: str, entry: dict, value: dict) -> dict:
     """Without one node, the cluster stays at version 3, and takes the language of 0.2.1."""
     cluster = prepare_stored_cluster(Release(ARCHIVES_BEFORE_VERSION_4[-1], tmp_path))
     absent_id = cluster.get_nodes("storage")[-1]["id"]
@@ -124,10 +123,24 @@ def test_migrated_null_removes_its_property(tmp_path: Path, kafka) -> None:  # n
             "readiness",
         )
         client = cluster.create_client()
-        entry = upsert_node(("Account", 1), n="nullIf(value.kind, head([i IN value.items | i.a]))")
-        Source(client, "items", kafka.brokers).put_definition(mapping=[entry])
-        result = preview_message(client, None, {"value": {"kind": None, "items": [{}]}})
+        Source(client, "items", brokers).put_definition(mapping=[entry])
+        return preview_message(client, None, {"value": value})
     finally:
         cluster.stop_nodes()
         cluster.port_lock.close()
+
+
+@expect_failure("R39")
+def test_migrated_null_removes_its_property(tmp_path: Path, kafka) -> None:  # noqa: F811
+    entry = upsert_node(("Account", 1), n="nullIf(value.kind, head([i IN value.items | i.a]))")
+    result = preview_legacy_entry(tmp_path, kafka.brokers, entry, {"kind": None, "items": [{}]})
     assert result["events"][0]["props"] == {"n": None}
+
+
+@expect_failure("CRASH-274")
+def test_compound_condition_takes_a_long_list(tmp_path: Path, kafka) -> None:  # noqa: F811
+    entry = upsert_node(("Account", 1)) | {
+        "when": "any(i IN value.items WHERE i.a > 1 AND i.b = 1)"
+    }
+    items = [{"b": 1}] * 2000 + [{"a": 0}]
+    assert preview_legacy_entry(tmp_path, kafka.brokers, entry, {"items": items})["error"] is None

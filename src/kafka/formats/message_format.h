@@ -20,7 +20,7 @@ struct ValueRules {
   std::optional<bool> has_legacy_ids;  // Values become ids and text as in release 0.3.0.
   // If one of these is absent, a message whose reading depends on it halts the source.
   std::optional<bool> is_debezium;  // Implied by a mapping that reads Debezium's envelope.
-  // has_legacy_ids implies these two.
+  // has_legacy_ids implies the next one, and a cluster version below 5 the last.
   std::optional<bool> has_bytes_length;    // An Avro message of the schema "bytes" has its length.
   std::optional<bool> counts_map_entries;  // Protobuf's message indexes count each `map<>` field.
 

@@ -95,6 +95,14 @@ TEST_F(MappingMigrationTest, ExplicitNullBesideAnAbsentFieldRemovesItsProperty) 
     EXPECT_EQ(evaluate_text(kQuantifier, {{}, value}), "omitted") << value;
 }
 
+TEST_F(MappingMigrationTest, QuantifierOverALongListStaysWithinTheStepLimit) {
+  std::string value = "[";
+  for (int index = 0; index < 10'000; ++index) value += R"({"b": 1},)";
+  value += R"({"a": 1}])";
+  EXPECT_EQ(evaluate_text("toString(any(item IN value WHERE item.a > 1))", {{}, value}), "null");
+  EXPECT_EQ(test_condition("any(item IN value WHERE item.a > 1)", {{}, value}), "skipped");
+}
+
 TEST_F(MappingMigrationTest, ChecksTheTimeUnitOnlyOfATtlProperty) {
   auto catalog = std::make_shared<Catalog>();
   catalog->schema = *parse_schema_json(R"({"nodes": {"A": {"id": "int"}}, "edges": {"E": {

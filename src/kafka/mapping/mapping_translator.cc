@@ -310,7 +310,9 @@ class Translator {
     Syntax test =
         make_node(SyntaxKind::kQuantifier, name, translate_value(*list), std::move(has_path));
     test.quantifier = Quantifier::kAny;
-    return test;
+    if (!bound_tests_) return test;
+    bound_tests_->push_back(std::move(test));
+    return make_element(make_variable(choose_unused_name("fields")), std::ssize(*bound_tests_) - 1);
   }
 
   // Applies the selection to the presence tests of the members.
@@ -348,6 +350,7 @@ class Translator {
 
   Syntax test_iteration(const Syntax& iteration) {
     const std::vector<Syntax>& operands = iteration.operands;
+    if (is_plain_quantifier(iteration)) bound_tests_.emplace();
     locals_.push_back({iteration.name, make_true(), operands.data()});
     Syntax element_test = test_presence(operands[1]);
     if (Syntax test = operands.size() > 2 ? test_presence(operands[2]) : make_true();
@@ -357,9 +360,17 @@ class Translator {
                                         std::move(test), make_true()));
     }
     locals_.pop_back();
+    Syntax bound_tests = make_node(SyntaxKind::kList, "");
+    bound_tests.operands =
+        std::exchange(bound_tests_, std::nullopt).value_or(std::vector<Syntax>());
     if (is_true(element_test)) return test_presence(operands[0]);
     Syntax all_elements = make_node(SyntaxKind::kQuantifier, iteration.name,
                                     translate_value(operands[0]), std::move(element_test));
+    if (!bound_tests.operands.empty()) {
+      all_elements = make_node(SyntaxKind::kQuantifier, choose_unused_name("fields"),
+                               make_node(SyntaxKind::kList, "", std::move(bound_tests)),
+                               std::move(all_elements));
+    }
     return make_and(test_presence(operands[0]),
                     make_call("coalesce", std::move(all_elements), make_true()));
   }
@@ -391,18 +402,22 @@ class Translator {
                     make_call("coalesce", std::move(has_element), make_true()));
   }
 
+  std::string choose_unused_name(std::string name) const {
+    while (contains_node(root_, [&](const Syntax& node) {
+      return node.name == name || std::ranges::count(node.names, name) > 0;
+    })) {
+      name += '_';
+    }
+    return name;
+  }
+
   // Reduces pairs of the accumulator and its presence test.
   Syntax test_reduce(const Syntax& reduction) {
     const std::vector<Syntax>& operands = reduction.operands;
     const auto make_pair = [&](const Syntax& operand) {
       return make_node(SyntaxKind::kList, "", translate_value(operand), test_presence(operand));
     };
-    std::string state = fmt::format("state{}", locals_.size());
-    while (contains_node(root_, [&](const Syntax& node) {
-      return node.name == state || std::ranges::count(node.names, state) > 0;
-    })) {
-      state += '_';
-    }
+    const std::string state = choose_unused_name(fmt::format("state{}", locals_.size()));
     locals_.push_back({reduction.name, make_true()});
     locals_.push_back({reduction.names[0], make_element(make_variable(state), 1)});
     Syntax step = make_node(SyntaxKind::kListComprehension, reduction.names[0],
@@ -527,6 +542,9 @@ class Translator {
   const bool has_iteration_;
   bool is_property_ = false;
   bool accepts_any_element_ = false;
+  // Set inside a plain quantifier: the results of test_any_element, which are evaluated outside it,
+  // because a search for each element would take quadratic time.
+  std::optional<std::vector<Syntax>> bound_tests_;
   std::vector<LocalVariable> locals_;  // The innermost is last.
   std::int64_t remaining_bytes_ = INT64_MAX;
 };
