@@ -15,6 +15,8 @@ constexpr Duration kReaderSpinTimeout = 80us;
 constexpr Duration kReaderTryTimeout = 20us;
 // Enough for a spinning reader to enter. A sleeping one makes try_lock fail.
 constexpr Duration kReaderEntryTimeout = 5us;
+// Longer than a scan that copies its rows holds the latch.
+constexpr Duration kScanDrainTimeout = 15us;
 // The writer skips one admission for each such time that a reader has made it wait.
 constexpr Duration kWaitPerSkippedAdmission = 2500ns;
 constexpr std::int64_t kMaxSkippedAdmissionCount = 256;
@@ -58,6 +60,16 @@ void latch_internal::assign_slot_index() {
   reader_thread.slot_index = reservation.get_index();
 }
 
+bool SharedLatch::is_refused(LatchWait wait) {
+  using latch_internal::reader_thread;
+  if (wait != LatchWait::kBrief || reader_thread.last_held != nullptr ||
+      !turns_.refuse_reader(reader_thread.priority, std::chrono::steady_clock::now())) {
+    return false;
+  }
+  ++reader_thread.counts.conflict_count;
+  return true;
+}
+
 bool SharedLatch::wait_for_writer(ReaderSlot& slot, LatchWait wait) {
   LatchCounts& counts = latch_internal::reader_thread.counts;
   ++waiting_reader_count_;
@@ -85,8 +97,16 @@ bool SharedLatch::wait_for_writer(ReaderSlot& slot, LatchWait wait) {
 }
 
 bool SharedLatch::try_lock() {
+  return (!turns_.is_active() || turns_.try_begin_step(std::chrono::steady_clock::now())) &&
+         try_drain_readers();
+}
+
+bool SharedLatch::try_drain_readers() {
   const auto has_reader_left = [this] { return blocking_slot_->sequence != blocking_sequence_; };
-  if (blocking_slot_ != nullptr && !has_reader_left()) return false;
+  if (blocking_slot_ != nullptr && !has_reader_left()) {
+    turns_.record_slow_reader(std::chrono::steady_clock::now());
+    return false;
+  }
   if (!spin_until([this] { return waiting_reader_count_ == 0; }, kReaderEntryTimeout)) return false;
   // Sequential consistency: a reader sees this store, or the loop below sees the reader's.
   const bool was_locked = is_locked_.exchange(true);
@@ -96,24 +116,31 @@ bool SharedLatch::try_lock() {
     if (sequence % 2 == 0) continue;
     blocking_slot_ = &slot;
     blocking_sequence_ = sequence;
-    if (spin_until(has_reader_left, drain_timeout_)) continue;
-    skipped_admission_count_ = std::min<std::int64_t>(drain_timeout_ / kWaitPerSkippedAdmission,
-                                                      kMaxSkippedAdmissionCount);
-    drain_timeout_ = std::min(2 * drain_timeout_, kMaxDrainTimeout);
+    // Scans stop entering after the first timeout, so they need no longer one.
+    const bool is_scan = slot.priority.load(std::memory_order_relaxed) == ReaderPriority::kScan;
+    if (spin_until(has_reader_left, is_scan ? kScanDrainTimeout : drain_timeout_)) continue;
+    if (!is_scan) {
+      skipped_admission_count_ = std::min<std::int64_t>(drain_timeout_ / kWaitPerSkippedAdmission,
+                                                        kMaxSkippedAdmissionCount);
+      drain_timeout_ = std::min(2 * drain_timeout_, kMaxDrainTimeout);
+    }
+    turns_.record_slow_reader(std::chrono::steady_clock::now());
     unlock();
     return false;
   }
+  if (blocking_slot_ != nullptr && turns_.is_active())
+    turns_.record_lock(std::chrono::steady_clock::now(), drain_timeout_ > 2 * kInitialDrainTimeout);
   blocking_slot_ = nullptr;
   drain_timeout_ = kInitialDrainTimeout;
   return true;
 }
 
 void SharedLatch::lock() {
-  if (try_lock()) return;
+  if (try_drain_readers()) return;
   GRAPH_CHECK(latch_internal::reader_thread.last_held == nullptr,
               "a thread waits for a write latch while it holds a read latch");
-  if (spin_until([this] { return try_lock(); }, kWriterSpinTimeout)) return;
-  while (!try_lock()) std::this_thread::sleep_for(kLockRetryInterval);
+  if (spin_until([this] { return try_drain_readers(); }, kWriterSpinTimeout)) return;
+  while (!try_drain_readers()) std::this_thread::sleep_for(kLockRetryInterval);
 }
 
 void SharedLatch::unlock() {

@@ -5,6 +5,7 @@
 // reader does not stall the other readers, and readers may acquire latches in any order.
 // Neither side starves: the timeout doubles with each failure, and the readers that waited for one
 // write enter before the next. A reader on an event loop uses try_hold_shared, which never sleeps.
+// After slow readers, the writer gets a turn without them: see WriterTurns.
 // See journal/design/shared-readers.md.
 //
 // Threads: any number read. One at a time calls the writer's functions, and holds no other latch.
@@ -17,8 +18,10 @@
 #include <condition_variable>
 #include <cstdint>
 #include <mutex>
+#include <utility>
 
 #include "base/spin_wait.h"
+#include "base/writer_turns.h"
 
 namespace epochgraph {
 
@@ -35,12 +38,14 @@ namespace latch_internal {
 struct alignas(kCacheLineAlignment) ReaderSlot {
   std::atomic<std::uint64_t> sequence = 0;  // Odd while the slot's thread holds the latch.
   ReaderSlot* previous_held = nullptr;      // Of the latch that the thread acquired before.
+  std::atomic<ReaderPriority> priority = ReaderPriority::kNormal;
 };
 
 struct ReaderThread {
   std::size_t slot_index = kMaxReaderThreadCount;  // Assigned by the first ReadLatchScope.
   std::size_t scope_count = 0;
   ReaderSlot* last_held = nullptr;
+  ReaderPriority priority = ReaderPriority::kNormal;
   LatchCounts counts;
 };
 
@@ -78,9 +83,24 @@ class ReadLatchScope {
   latch_internal::ReaderSlot* outer_last_held_;
 };
 
+// Sets the priority with which this thread acquires latches.
+class ReaderPriorityScope {
+ public:
+  explicit ReaderPriorityScope(ReaderPriority priority)
+      : outer_priority_(std::exchange(latch_internal::reader_thread.priority, priority)) {}
+  ~ReaderPriorityScope() { latch_internal::reader_thread.priority = outer_priority_; }
+  ReaderPriorityScope(const ReaderPriorityScope&) = delete;
+  ReaderPriorityScope& operator=(const ReaderPriorityScope&) = delete;
+
+ private:
+  ReaderPriority outer_priority_;
+};
+
 // How long a reader waits for the writer.
 enum class LatchWait : std::uint8_t {
-  kBrief,  // Until the writer's next call of admit_readers, if that is on time.
+  // Until the writer's next call of admit_readers, if that is on time. Only with this wait does a
+  // writer's turn refuse a reader, and only one that holds no other latch.
+  kBrief,
   kLong,   // For a whole step of the writer. For a read that would lose its work.
   kUnlimited,
 };
@@ -96,10 +116,16 @@ class SharedLatch {
     return acquire_shared(wait);
   }
 
-  // Returns false if a reader is slow to leave or to enter. The caller should do other work first.
+  // Returns false if a reader is slow to leave or to enter, and during the turn of scans. The
+  // caller should do other work first.
   bool try_lock();
   void lock();
   void unlock();
+  bool has_turn() const { return turns_.is_active(); }
+  // For a writer without further steps, so that readers do not wait for the rest of its turn.
+  void end_turn() {
+    if (has_turn()) turns_.end_turn(std::chrono::steady_clock::now());
+  }
   // For the writer, wherever the data is consistent. If it holds the latch and readers wait, it
   // lets them enter and then locks again. After a slow reader, several calls do nothing, so that
   // the writer does not wait for such a reader after every few records.
@@ -139,6 +165,9 @@ class SharedLatch {
     ReaderSlot& slot = slots_[reader_thread.slot_index];
     const std::uint64_t sequence = slot.sequence.load(std::memory_order_relaxed);
     if (sequence % 2 == 1) return true;
+    if (turns_.may_refuse_readers() && is_refused(wait)) [[unlikely]]
+      return false;
+    slot.priority.store(reader_thread.priority, std::memory_order_relaxed);
     slot.sequence.store(sequence + 1);
     if (is_locked_.load()) [[unlikely]] {
       if (!wait_for_writer(slot, wait)) return false;
@@ -147,10 +176,13 @@ class SharedLatch {
     reader_thread.last_held = &slot;
     return true;
   }
+  bool is_refused(LatchWait wait);
+  bool try_drain_readers();
   // Returns true if `slot` holds the latch.
   bool wait_for_writer(ReaderSlot& slot, LatchWait wait);
 
   alignas(kCacheLineAlignment) std::atomic<bool> is_locked_ = false;
+  WriterTurns turns_;
   alignas(kCacheLineAlignment) std::atomic<std::uint32_t> waiting_reader_count_ = 0;
   std::atomic<bool> has_conflict_ = false;
   Duration drain_timeout_ = kInitialDrainTimeout;

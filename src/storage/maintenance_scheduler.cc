@@ -93,6 +93,7 @@ MaintenanceScheduler::RoundResult MaintenanceScheduler::run_round(
       result.has_progressed = true;
       replica.publish_partition_state();
       replica.publish_maintenance_needs(limits);
+      if (!replica.needs_maintenance()) latch.end_turn();
       may_continue = !latch.take_reader_conflict() && replica.needs_maintenance();
     }
   }

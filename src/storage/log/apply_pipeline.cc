@@ -42,6 +42,11 @@ void ApplyPipeline::return_tasks(std::vector<ApplyTask*>& tasks) {
   tasks.clear();
 }
 
+bool ApplyPipeline::has_next_task(const ApplyTask& task) const {
+  const std::lock_guard lock(mutex_);
+  return queues_[task.queue_index].size() > 1;
+}
+
 bool ApplyPipeline::finish_task(ApplyTask& task) {
   const std::lock_guard lock(mutex_);
   std::deque<QueuedTask>& queue = queues_[task.queue_index];
@@ -70,7 +75,7 @@ bool ApplyPipeline::run_tasks(WorkBudget budget, Duration spin_timeout,
     while (result == StepResult::kProgressed && budget > 0) {
       const WorkBudget previous_work = thread_charged_work;
       record_work(kStepCost);
-      result = run_step(task->application);
+      result = run_step(*task);
       if (result != StepResult::kBlocked) spin_time = {};
       budget -= thread_charged_work - previous_work;
     }
@@ -94,7 +99,8 @@ bool ApplyPipeline::try_charge_step(const Partition& partition) {
   return false;
 }
 
-ApplyPipeline::StepResult ApplyPipeline::run_step(EpochApplication& application) {
+ApplyPipeline::StepResult ApplyPipeline::run_step(ApplyTask& task) {
+  EpochApplication& application = task.application;
   Replica& replica = application.get_replica();
   const PartitionLock partition = replica.lock_partition();
   const EpochApplication::Step step = application.get_next_step();
@@ -109,7 +115,10 @@ ApplyPipeline::StepResult ApplyPipeline::run_step(EpochApplication& application)
   const bool has_suspended_reader = latch.take_reader_conflict();
   if (application.is_done() || partition->needs_region())
     replica.publish_maintenance_needs(replica_set_.get_maintenance_limits());
-  if (application.is_done()) return StepResult::kDone;
+  if (application.is_done()) {
+    if (latch.has_turn() && !has_next_task(task)) latch.end_turn();
+    return StepResult::kDone;
+  }
   return has_suspended_reader ? StepResult::kYielded : StepResult::kProgressed;
 }
 

@@ -68,7 +68,8 @@ class ApplyPipeline {
   void return_tasks(std::vector<ApplyTask*>& tasks);
   // Returns true if it was the last task of its epoch.
   bool finish_task(ApplyTask& task);
-  StepResult run_step(EpochApplication& application);
+  bool has_next_task(const ApplyTask& task) const;
+  StepResult run_step(ApplyTask& task);
   bool try_charge_step(const Partition& partition);
 
   MemoryGuard& memory_guard_;

@@ -10,6 +10,8 @@ namespace {
 
 // A larger read has too many rows to be worth repeating for one list.
 constexpr std::size_t kMaxWarmingPayloadBytes = 16 << 10;
+// After this many slices, an interactive read waits for the turns of a partition's writer.
+constexpr std::int64_t kMinScanSliceCount = 4;
 
 Result<std::uint64_t> count_suppressed_upserts(const Snapshot& snapshot, std::string_view request) {
   const Result<SuppressionLookup> lookup = decode_from_string<SuppressionLookup>(request);
@@ -75,6 +77,10 @@ bool ReadExecution::run_slice(WorkBudget work_budget) {
     slice_work_ = 0;  // The read was charged for its payload.
     return true;
   }
+  const bool is_scan =
+      read_.request.priority == ReadPriority::kBackground || slice_count_ >= kMinScanSliceCount;
+  const ReaderPriorityScope priority_scope(is_scan ? ReaderPriority::kScan
+                                                   : ReaderPriority::kNormal);
   slice_work_ = work_budget;
   if (exporter_) {
     if (!run_export_slice(work_budget)) return false;
