@@ -12,6 +12,7 @@
 
 #include "io/event_loop.h"
 #include "storage/reads/reply_routes.h"
+#include "storage/reads/scan_thread_limit.h"
 #include "storage/replica.h"
 
 namespace epochgraph::storage {
@@ -67,6 +68,7 @@ class SharedReplicas {
   EventLoop& main_loop_;
   LaggingHandler on_lagging_;
   ReplyRoutes reply_routes_;
+  ScanThreadLimit scan_thread_limit_;
   std::mutex mutex_;
   ReplicaDirectory directory_;  // Guarded by mutex_.
   alignas(kCacheLineAlignment) std::atomic<std::uint64_t> directory_version_ = 1;

@@ -505,6 +505,9 @@ std::uint64_t FragmentExecution::get_edge_count() const {
   return implementation_->get_edge_count();
 }
 bool FragmentExecution::requests_warming() const { return implementation_->requests_warming(); }
+std::string_view FragmentExecution::get_query_text() const {
+  return implementation_->get_query_text();
+}
 std::string FragmentExecution::add_query_text(std::string_view request) const {
   ByteReader reader(request);
   RequestHeader header = decode_request_header(reader);

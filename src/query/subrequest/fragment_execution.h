@@ -82,7 +82,9 @@ class FragmentExecution {
   // After run() returned true. True if the other replicas should repeat the sub-request; see
   // graph/partials/warming_schedule.h.
   bool requests_warming() const;
-  // Requires requests_warming(). Returns `request`, which start() got, with the text of its query.
+  // These two require requests_warming() or !is_done().
+  std::string_view get_query_text() const;
+  // Returns `request`, which start() got, with the text of its query.
   std::string add_query_text(std::string_view request) const;
   // After run() returned true. Valid until start() or clear().
   std::string_view get_reply() const;

@@ -10,6 +10,8 @@ namespace {
 
 // A larger read has too many rows to be worth repeating for one list.
 constexpr std::size_t kMaxWarmingPayloadBytes = 16 << 10;
+// A longer text may take longer to compile than its read to finish.
+constexpr std::size_t kMaxRestartedTextBytes = 8 << 10;
 // After this many slices, an interactive read waits for the turns of a partition's writer.
 constexpr std::int64_t kMinScanSliceCount = 4;
 
@@ -36,7 +38,7 @@ ReadStatus check_readable(const Replica& replica, Epoch epoch, bool is_epoch_clo
 
 Status ReadExecution::begin_read(const AcceptedRead& read, ReaderPin pin,
                                  const Snapshot& snapshot) {
-  GRAPH_CHECK(!pin_ && !exporter_, "read {} reuses an execution that was not cleared",
+  GRAPH_CHECK(!pin_ && !exporter_ && !has_own_plan(), "read {} reuses an execution that was not cleared",
               read.request.request_id);
   read_ = read;
   target_ = {read.request.partition, snapshot.get_epoch(), snapshot.get_timestamp()};
@@ -66,10 +68,26 @@ void ReadExecution::detach_read() {
   }
 }
 
+bool ReadExecution::can_restart() const {
+  return read_.request.kind == ReadKind::kQuery && has_started_ && !owned_payload_.empty() &&
+         fragment_->get_query_text().size() <= kMaxRestartedTextBytes;
+}
+
+void ReadExecution::restart_with_own_plan() {
+  GRAPH_CHECK(can_restart() && !has_own_plan(), "read {} cannot restart", read_.request.request_id);
+  owned_payload_ = fragment_->add_query_text(owned_payload_);
+  read_.request.payload = owned_payload_;
+  discarded_edge_count_ = fragment_->get_edge_count();
+  fragment_->clear();
+  own_plan_cache_ = std::make_unique<PlanCache>(settings_);
+  fragment_.emplace(settings_, *own_plan_cache_, get_provider());
+  has_started_ = is_blocked_ = false;
+}
+
 std::optional<std::string> ReadExecution::make_warming_payload() const {
-  if (!fragment_.requests_warming() || get_payload_bytes() > kMaxWarmingPayloadBytes)
+  if (!fragment_->requests_warming() || get_payload_bytes() > kMaxWarmingPayloadBytes)
     return std::nullopt;
-  return fragment_.add_query_text(read_.request.payload);
+  return fragment_->add_query_text(read_.request.payload);
 }
 
 bool ReadExecution::run_slice(WorkBudget work_budget) {
@@ -88,14 +106,14 @@ bool ReadExecution::run_slice(WorkBudget work_budget) {
     return true;
   }
   if (!has_started_) start_fragment();
-  const bool is_complete = fragment_.run(work_budget);
+  const bool is_complete = fragment_->run(work_budget);
   end_fragment_slice();
   return is_complete;
 }
 
 void ReadExecution::end_fragment_slice() {
-  slice_work_ = fragment_.get_slice_work();
-  is_blocked_ = fragment_.is_blocked();
+  slice_work_ = fragment_->get_slice_work();
+  is_blocked_ = fragment_->is_blocked();
   if (!is_blocked_) ++slice_count_;
 }
 
@@ -111,13 +129,13 @@ bool ReadExecution::run_export_slice(WorkBudget work_budget) {
 void ReadExecution::run_first_slices(std::span<const std::unique_ptr<ReadExecution>> executions,
                                      WorkBudget work_budget) {
   absl::InlinedVector<FragmentExecution*, FragmentExecution::kMaxBatchSize> fragments;
-  for (const auto& execution : executions) fragments.push_back(&execution->fragment_);
+  for (const auto& execution : executions) fragments.push_back(&*execution->fragment_);
   FragmentExecution::run_batch(fragments, work_budget);
   for (const auto& execution : executions) execution->end_fragment_slice();
 }
 
 void ReadExecution::clear_read() {
-  fragment_.clear();
+  fragment_->clear();
   exporter_.reset();
   pin_.reset();
   for (std::string* buffer : {&owned_payload_, &encoded_reply_}) {

@@ -49,7 +49,7 @@ ReadService::ReadService(ServerContext context, const StorageSettings& settings,
       backlog_timer_(context_.loop, [this] { run_backlog(); }),
       hold_timer_(context_.loop, [this] { retry_held_reads(); }),
       scheduler_(
-          context_.loop, settings_,
+          context_.loop, settings_, replicas_,
           [this](ExecutionPtr execution, ReadStatus status) {
             finish_execution(std::move(execution), status);
           },
@@ -65,13 +65,16 @@ void ReadService::append_samples(MetricSamples& samples) const {
       backlog_.get_read_count() + scheduler_.get_read_count() + latch_waits_.get_read_count();
   samples.push_back({"storage_queued_reads", "Sub-requests in the backlog, and long ones.",
                      MetricType::kGauge, static_cast<double>(queued_count)});
+  samples.push_back({"storage_threaded_reads_total",
+                     "Long sub-requests that restarted outside of their event loop.",
+                     MetricType::kCounter, static_cast<double>(scheduler_.get_restart_count())});
 }
 
 AcceptedRead ReadService::accept_read(ServerId sender, const ReadRequest& request) {
   ++metrics_.read_count;
   const MonotonicTime now = context_.loop.get_time();
   if (request.priority == ReadPriority::kInteractive) scheduler_.record_interactive_read(now);
-  return {sender, request, now + std::clamp(request.timeout, 0us, kMaxTimeout)};
+  return {sender, request, now + std::clamp(request.timeout, 0us, kMaxTimeout), now};
 }
 
 void ReadService::admit_single_read(const AcceptedRead& read) {
@@ -434,7 +437,7 @@ void ReadService::finish_execution(ExecutionPtr execution, ReadStatus status) {
     replier_.send_refusal(execution->get_read(), status);
   }
   execution->clear_read();
-  if (idle_executions_.size() < kMaxIdleExecutions) {
+  if (idle_executions_.size() < kMaxIdleExecutions && !execution->has_own_plan()) {
     idle_executions_.push_back(std::move(execution));
   }
 }

@@ -27,6 +27,9 @@ class ReplicaView {
   Epoch get_closed_epoch() const { return shared_.get_closed_epoch(); }
   Epoch get_horizon() const { return shared_.get_horizon(); }
   ReplyRoutes& get_reply_routes() const { return shared_.reply_routes_; }
+  ScanThreadLimit& get_scan_thread_limit() const { return shared_.scan_thread_limit_; }
+  // The readers other than the main loop's.
+  std::size_t get_worker_count() const { return shared_.reader_limit_ - 1; }
 
   // Progress after this call causes one call of `on_progress`. Earlier progress may not, so the
   // caller tests its condition afterwards.

@@ -1,0 +1,31 @@
+// Bounds the threads of one server that run long reads outside of its event loops.
+// Threads: any.
+#pragma once
+
+#include <atomic>
+#include <cstddef>
+
+namespace epochgraph::storage {
+
+class ScanThreadLimit {
+ public:
+  // A reader calls this once, before its first task. The threads of its pool keep their slots in
+  // the latches, of which there are only kMaxReaderThreadCount.
+  bool try_add_reader() { return reader_count_++ < kMaxReaderCount; }
+
+  // Fails if `max_count` tasks are running already.
+  bool try_begin_task(std::size_t max_count) {
+    if (task_count_++ < max_count) return true;
+    --task_count_;
+    return false;
+  }
+  void end_task() { --task_count_; }
+
+ private:
+  static constexpr std::size_t kMaxReaderCount = 24;
+
+  std::atomic<std::size_t> reader_count_ = 0;
+  std::atomic<std::size_t> task_count_ = 0;
+};
+
+}  // namespace epochgraph::storage
