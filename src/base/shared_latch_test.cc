@@ -117,6 +117,64 @@ TEST(SharedLatchTest, WriterSkipsAdmissionsAfterASlowReader) {
   EXPECT_EQ(skipped_count, 16);
 }
 
+bool try_read(SharedLatch& latch, ReaderPriority priority, LatchWait wait = LatchWait::kBrief) {
+  const ReaderPriorityScope priority_scope(priority);
+  const ReadLatchScope scope;
+  return latch.try_hold_shared(wait);
+}
+
+// CRASH-104. An attempt fails if this thread is preempted for longer than the writer's turn.
+TEST(SharedLatchTest, RefusesOnlyScansFromASlowScanUntilTheWriterEndsItsTurn) {
+  bool is_refused = false;
+  for (int attempt = 0; attempt < 1000 && !is_refused; ++attempt) {
+    SharedLatch latch;
+    {
+      const ReaderPriorityScope priority_scope(ReaderPriority::kScan);
+      const ReadLatchScope scope;
+      latch.hold_shared();
+      ASSERT_FALSE(latch.try_lock());
+    }
+    is_refused = !try_read(latch, ReaderPriority::kScan);
+    ASSERT_TRUE(latch.try_lock());
+    latch.unlock();
+    is_refused &= !try_read(latch, ReaderPriority::kScan);
+    EXPECT_TRUE(try_read(latch, ReaderPriority::kNormal));
+    EXPECT_TRUE(try_read(latch, ReaderPriority::kScan, LatchWait::kLong));
+    EXPECT_FALSE(latch.take_reader_conflict());
+    latch.end_turn();
+    EXPECT_TRUE(try_read(latch, ReaderPriority::kScan));
+  }
+  EXPECT_TRUE(is_refused);
+}
+
+// Starvation of either side is a timeout.
+TEST(SharedLatchTest, WriterAndSlowReadersOfBothPrioritiesProgress) {
+  SharedLatch latch;
+  std::array<std::uint64_t, 2> values{};
+  std::atomic<int> unfinished_count = 4;
+  const auto read_slowly = [&](ReaderPriority priority) {
+    const ReaderPriorityScope priority_scope(priority);
+    for (int count = 0; unfinished_count > 0; std::this_thread::yield()) {
+      const ReadLatchScope scope;
+      if (!latch.try_hold_shared()) continue;
+      const std::uint64_t first_value = values[0];
+      spin_until([] { return false; }, 200us);
+      EXPECT_EQ(values[1], first_value);
+      if (++count == 50) --unfinished_count;
+    }
+  };
+  const std::jthread first_scan(read_slowly, ReaderPriority::kScan);
+  const std::jthread second_scan(read_slowly, ReaderPriority::kScan);
+  const std::jthread short_read(read_slowly, ReaderPriority::kNormal);
+  for (int count = 0; unfinished_count > 0; std::this_thread::yield()) {
+    const std::unique_lock lock(latch, std::try_to_lock);
+    if (!lock) continue;
+    for (std::uint64_t& value : values) ++value;
+    latch.admit_readers();
+    if (++count == 200) --unfinished_count;
+  }
+}
+
 // Every thread runs until all have reached their count, so starvation or a deadlock is a timeout.
 TEST(SharedLatchTest, ExcludesWritersFromReadersThatNestInOppositeOrders) {
   struct Counters {
