@@ -34,11 +34,15 @@ constexpr std::uint64_t kGenerationSize = 400;
 constexpr std::uint64_t kLiveGenerationCount = 3;
 
 // Each returns the sum of the live nodes' epochs. The second one nests the latches of partitions.
+// The last one is a long read, which restarts on another thread, and has a literal on the heap.
 constexpr std::array kQueries{
     "MATCH (:Item {id: 0})-[:LINK]->()-[:LINK]->(c) WHERE c.flag > 0 RETURN sum(c.weight)",
     "MATCH (a:Item) WHERE EXISTS { (a)-[:LINK]->(b) WHERE b.weight = a.weight } "
     "RETURN sum(a.flag)",
-    "MATCH (:Item {id: 0})-[r:LINK]->() RETURN sum(toInteger(r.note))"};
+    "MATCH (:Item {id: 0})-[r:LINK]->() RETURN sum(toInteger(r.note))",
+    "MATCH (:Item {id: 0})-[r:LINK]->() UNWIND range(1, 30) AS n WITH r, n "
+    "WHERE [r.note, 'a literal of more than 14 bytes'][n] IS NOT NULL "
+    "RETURN sum(toInteger(r.note))"};
 
 // The notes are padded, so that an epoch has enough bytes for parallel apply.
 std::string make_epoch_events(Epoch epoch) {
@@ -130,6 +134,7 @@ class QueryWorker {
   }
 
   std::uint64_t get_checked_count() const { return checked_count_; }
+  double get_threaded_count() const { return threaded_count_; }
 
  private:
   void start_query() {
@@ -142,6 +147,8 @@ class QueryWorker {
   }
 
   void continue_query() {
+    const bool is_long = query_number_ % kQueries.size() == kQueries.size() - 1;
+    const ReadPriority priority = is_long ? ReadPriority::kBackground : ReadPriority::kInteractive;
     ExecutionState state = ExecutionState::kRunnable;
     while (state == ExecutionState::kRunnable) {
       state = execution_.run(100'000);
@@ -151,6 +158,7 @@ class QueryWorker {
                                                     .partition = request.partition,
                                                     .epoch = epoch_,
                                                     .timeout = 60s,
+                                                    .priority = priority,
                                                     .payload = request.bytes});
       }
     }
@@ -158,6 +166,10 @@ class QueryWorker {
     ASSERT_EQ(state, ExecutionState::kFinished) << execution_.get_error().message;
     EXPECT_EQ(execution_.get_result().values.at(0).get_int(), compute_expected_sum(epoch_))
         << kQueries[query_number_ % kQueries.size()] << " at epoch " << epoch_.value;
+    MetricSamples samples;
+    reader_.collect_metrics(samples);
+    threaded_count_ =
+        std::ranges::find(samples, "storage_threaded_reads_total", &MetricSample::name)->value;
     ++checked_count_;
     start_query();
   }
@@ -181,6 +193,7 @@ class QueryWorker {
   std::uint64_t query_number_ = 0;
   Epoch epoch_;
   std::atomic<std::uint64_t> checked_count_ = 0;
+  std::atomic<double> threaded_count_ = 0;
 };
 
 // The test's thread runs the sequencer's loop.
@@ -316,6 +329,12 @@ TEST_F(StorageReaderTest, ReadsExactSnapshotsWhileReplicasApplyDifferentEpochs) 
     ASSERT_NO_FATAL_FAILURE(append_epoch());
   }
   check_more_queries();
+}
+
+// CRASH-114.
+TEST_F(StorageReaderTest, ReadsExactSnapshotsOnTheThreadsOfLongReads) {
+  for (const QueryWorker& worker : workers_)
+    append_epochs_until([&] { return worker.get_threaded_count() >= 3; });
 }
 
 }  // namespace

@@ -42,18 +42,18 @@ Duration ContentionPacer::compute_pause(Duration run_time, Duration cpu_time,
   return pause;
 }
 
-bool ScanRunner::try_add_execution(ExecutionPtr& execution) {
-  if (replicas_.get_worker_count() == 0 || get_read_count() >= kMaxReadCount ||
-      !execution->can_restart()) {
-    return false;
-  }
-  if (!may_use_threads_) may_use_threads_ = replicas_.get_scan_thread_limit().try_add_reader();
-  if (!*may_use_threads_) return false;
+bool ScanRunner::can_add_execution(const ReadExecution& execution) const {
+  return replicas_.get_worker_count() > 0 && get_read_count() < kMaxReadCount &&
+         execution.can_restart() &&
+         (added_count_ > 0 || replicas_.get_scan_thread_limit().can_add_reader());
+}
+
+void ScanRunner::add_execution(ExecutionPtr execution) {
+  if (added_count_ == 0) replicas_.get_scan_thread_limit().add_reader();
   execution->restart_with_own_plan();
   ++added_count_;
   queue_.push_back(std::move(execution));
   start_tasks();
-  return true;
 }
 
 void ScanRunner::remove_reads(absl::FunctionRef<bool(const AcceptedRead&)> is_removed) {

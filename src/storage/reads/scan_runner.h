@@ -8,7 +8,6 @@
 
 #include <deque>
 #include <list>
-#include <optional>
 
 #include "storage/reads/read_execution.h"
 #include "storage/storage_settings.h"
@@ -48,8 +47,9 @@ class ScanRunner {
              ReadListener& listener)
       : loop_(loop), settings_(settings), replicas_(replicas), listener_(listener) {}
 
-  // Takes `execution` and restarts it, or returns false and leaves it unchanged.
-  bool try_add_execution(ExecutionPtr& execution);
+  bool can_add_execution(const ReadExecution& execution) const;
+  // Restarts it. Requires can_add_execution(*execution).
+  void add_execution(ExecutionPtr execution);
   // Does not call the listener.
   void remove_reads(absl::FunctionRef<bool(const AcceptedRead&)> is_removed);
 
@@ -76,7 +76,6 @@ class ScanRunner {
   const StorageSettings& settings_;
   ReplicaView& replicas_;
   ReadListener& listener_;
-  std::optional<bool> may_use_threads_;
   std::deque<ExecutionPtr> queue_;
   std::list<ScanTask> tasks_;
   std::size_t thread_count_ = 0;  // Those with a task, and those that pause after one.

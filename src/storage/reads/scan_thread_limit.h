@@ -9,9 +9,11 @@ namespace epochgraph::storage {
 
 class ScanThreadLimit {
  public:
-  // A reader calls this once, before its first task. The threads of its pool keep their slots in
-  // the latches, of which there are only kMaxReaderThreadCount.
-  bool try_add_reader() { return reader_count_++ < kMaxReaderCount; }
+  // The threads of a reader's pool keep their slots in the latches, of which there are only
+  // kMaxReaderThreadCount. That leaves room for readers that pass this test at the same time.
+  bool can_add_reader() const { return reader_count_ < kMaxReaderCount; }
+  // Before a reader's first task.
+  void add_reader() { ++reader_count_; }
 
   // Fails if `max_count` tasks are running already.
   bool try_begin_task(std::size_t max_count) {

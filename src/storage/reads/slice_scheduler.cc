@@ -9,6 +9,8 @@ namespace {
 constexpr WorkBudget kBackgroundSliceBudget = 5'000;
 // An interactive read moves to the background after this many slices.
 constexpr std::int64_t kMaxShortSliceCount = 128;
+// Or sooner, once it has run for this long and may restart on a thread: its slices are slow.
+constexpr Duration kMaxShortReadTime = 10ms;
 // Only the first reads of a queue take turns by slice, which keeps their state in the CPU cache.
 constexpr std::size_t kMaxInterleavedReads = 4;
 // After this many slices a long read goes to the back of its queue. One that aggregates never fills
@@ -29,6 +31,12 @@ bool is_restart_due(const ReadExecution& execution, MonotonicTime now) {
   const AcceptedRead& read = execution.get_read();
   return execution.get_slice_count() >= kMinRestartSliceCount && !read.request.is_branch() &&
          now - read.arrival_time >= 2 * execution.get_usage().cpu_time;
+}
+
+bool has_become_long(const ReadExecution& execution, MonotonicTime now, bool has_scan_threads) {
+  return execution.get_slice_count() >= kMaxShortSliceCount ||
+         (has_scan_threads && execution.get_usage().cpu_time >= kMaxShortReadTime &&
+          is_restart_due(execution, now));
 }
 
 std::size_t sum_payload_bytes(const std::deque<std::unique_ptr<ReadExecution>>& queue) {
@@ -135,7 +143,8 @@ WorkBudget SliceScheduler::run_next_slice(std::deque<ExecutionPtr>& queue) {
     on_end_(std::move(execution), ReadStatus::kOk);
   } else if (execution->is_blocked()) {
     queue.push_back(std::move(execution));
-  } else if (&queue == &short_reads_ && execution->get_slice_count() >= kMaxShortSliceCount) {
+  } else if (&queue == &short_reads_ && 
+             has_become_long(*execution, now, scan_runner_.can_add_execution(*execution))) {
     if (!execution->get_read().request.is_branch() &&
         std::cmp_less(count_long_reads(), settings_.max_background_reads)) {
       long_reads_.push_back(std::move(execution));
@@ -145,8 +154,8 @@ WorkBudget SliceScheduler::run_next_slice(std::deque<ExecutionPtr>& queue) {
       on_end_(std::move(execution), ReadStatus::kOverloaded);
     }
   } else if (&queue == &long_reads_ && is_restart_due(*execution, now) &&
-             scan_runner_.try_add_execution(execution)) {
-    // It has left this scheduler's queues.
+             scan_runner_.can_add_execution(*execution)) {
+    scan_runner_.add_execution(std::move(execution));
   } else if (&queue == &long_reads_ && execution->get_slice_count() % kLongSlicesPerTurn == 0) {
     queue.push_back(std::move(execution));
   } else {
