@@ -101,7 +101,7 @@ enum class LatchWait : std::uint8_t {
   // Until the writer's next call of admit_readers, if that is on time. Only with this wait does a
   // writer's turn refuse a reader, and only one that holds no other latch.
   kBrief,
-  kLong,   // For a whole step of the writer. For a read that would lose its work.
+  kLong,  // For a whole step of the writer. For a read that would lose its work.
   kUnlimited,
 };
 

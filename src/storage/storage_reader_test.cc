@@ -40,8 +40,8 @@ constexpr std::array kQueries{
     "MATCH (a:Item) WHERE EXISTS { (a)-[:LINK]->(b) WHERE b.weight = a.weight } "
     "RETURN sum(a.flag)",
     "MATCH (:Item {id: 0})-[r:LINK]->() RETURN sum(toInteger(r.note))",
-    "MATCH (:Item {id: 0})-[r:LINK]->() UNWIND range(1, 30) AS n WITH r, n "
-    "WHERE [r.note, 'a literal of more than 14 bytes'][n] IS NOT NULL "
+    "MATCH (:Item {id: 0})-[r:LINK]->() "
+    "WHERE all(n IN range(1, 10) WHERE 'a literal of more than 14 bytes' <> r.note OR rand() > n) "
     "RETURN sum(toInteger(r.note))"};
 
 // The notes are padded, so that an epoch has enough bytes for parallel apply.
@@ -153,13 +153,18 @@ class QueryWorker {
     while (state == ExecutionState::kRunnable) {
       state = execution_.run(100'000);
       for (const SubRequest& request : execution_.get_new_requests()) {
-        context_.messenger.send_message(context_.server_id,
-                                        ReadRequest{.request_id = query_number_ << 32 | request.id,
-                                                    .partition = request.partition,
-                                                    .epoch = epoch_,
-                                                    .timeout = 60s,
-                                                    .priority = priority,
-                                                    .payload = request.bytes});
+        ReadRequest read{.request_id = query_number_ << 32 | request.id,
+                         .partition = request.partition,
+                         .epoch = epoch_,
+                         .timeout = 60s,
+                         .priority = priority,
+                         .payload = request.bytes};
+        context_.messenger.send_message(context_.server_id, read);
+        // A long read restarts only if it waits for others. Their replies are ignored.
+        for (int count = 0; is_long && count < 2; ++count) {
+          read.request_id = ++ignored_read_count_;
+          context_.messenger.send_message(context_.server_id, read);
+        }
       }
     }
     if (state == ExecutionState::kWaiting) return;
@@ -191,6 +196,7 @@ class QueryWorker {
   PlanCache plan_cache_{settings_.query};
   QueryExecution execution_{settings_.query};
   std::uint64_t query_number_ = 0;
+  std::uint64_t ignored_read_count_ = 0;
   Epoch epoch_;
   std::atomic<std::uint64_t> checked_count_ = 0;
   std::atomic<double> threaded_count_ = 0;

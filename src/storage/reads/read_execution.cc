@@ -38,8 +38,8 @@ ReadStatus check_readable(const Replica& replica, Epoch epoch, bool is_epoch_clo
 
 Status ReadExecution::begin_read(const AcceptedRead& read, ReaderPin pin,
                                  const Snapshot& snapshot) {
-  GRAPH_CHECK(!pin_ && !exporter_ && !has_own_plan(), "read {} reuses an execution that was not cleared",
-              read.request.request_id);
+  GRAPH_CHECK(!pin_ && !exporter_ && !has_own_plan(),
+              "read {} reuses an execution that was not cleared", read.request.request_id);
   read_ = read;
   target_ = {read.request.partition, snapshot.get_epoch(), snapshot.get_timestamp()};
   catalog_ = snapshot.get_catalog();

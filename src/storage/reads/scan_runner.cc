@@ -102,7 +102,8 @@ void ScanRunner::finish_task(std::list<ScanTask>::iterator position) {
   task.execution->add_cpu_time(task.run_time);
   Duration pause{};
   if (listener_.has_interactive_load(loop_.get_time()))
-    pause = pacer_.compute_pause(task.run_time, task.cpu_time, settings_.background_read_cpu_percent);
+    pause =
+        pacer_.compute_pause(task.run_time, task.cpu_time, settings_.background_read_cpu_percent);
   if (task.execution->is_blocked()) pause = std::max(pause, kLatchRetryDelay);
   if (task.is_complete && !task.is_removed) {
     listener_.handle_end(std::move(task.execution), ReadStatus::kOk);

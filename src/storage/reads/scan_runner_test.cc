@@ -19,7 +19,7 @@ TEST(ContentionPacerTest, PausesOnlyAfterPreemptionAndKeepsTheMinimumShare) {
 
 class ScanRunnerTest : public StorageTest {
  protected:
-  static constexpr std::int64_t kRepeatCount = 200;
+  static constexpr std::int64_t kRepeatCount = 50;
 
   void SetUp() override {
     start_cluster(1);
@@ -28,7 +28,8 @@ class ScanRunnerTest : public StorageTest {
     worker_view_.emplace(storage_servers_.at(kServer)->get_shared_replicas(),
                          simulator_.get_server(kServer).get_loop(), [] {});
     query_.start(*compile_plan(fmt::format("MATCH (:Item {{id: 0}})-[:LINK]->(b) "
-                                           "UNWIND range(1, {}) AS n RETURN sum(n)",
+                                           "RETURN sum(reduce(total = 0, n IN range(1, {}) | "
+                                           "total + n + toInteger(rand()) * b.id))",
                                            kRepeatCount),
                                std::make_shared<Catalog>(log_.catalog), {}),
                  {}, {log_.closed_epoch});

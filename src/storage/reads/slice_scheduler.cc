@@ -143,7 +143,7 @@ WorkBudget SliceScheduler::run_next_slice(std::deque<ExecutionPtr>& queue) {
     on_end_(std::move(execution), ReadStatus::kOk);
   } else if (execution->is_blocked()) {
     queue.push_back(std::move(execution));
-  } else if (&queue == &short_reads_ && 
+  } else if (&queue == &short_reads_ &&
              has_become_long(*execution, now, scan_runner_.can_add_execution(*execution))) {
     if (!execution->get_read().request.is_branch() &&
         std::cmp_less(count_long_reads(), settings_.max_background_reads)) {
