@@ -28,8 +28,9 @@ class ScanRunnerTest : public StorageTest {
     worker_view_.emplace(storage_servers_.at(kServer)->get_shared_replicas(),
                          simulator_.get_server(kServer).get_loop(), [] {});
     query_.start(*compile_plan(fmt::format("MATCH (:Item {{id: 0}})-[:LINK]->(b) "
+                                           "WHERE b.id > -1 - rand() "
                                            "RETURN sum(reduce(total = 0, n IN range(1, {}) | "
-                                           "total + n + toInteger(rand()) * b.id))",
+                                           "total + n + 0 * b.id))",
                                            kRepeatCount),
                                std::make_shared<Catalog>(log_.catalog), {}),
                  {}, {log_.closed_epoch});
