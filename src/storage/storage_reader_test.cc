@@ -134,20 +134,21 @@ class QueryWorker {
   }
 
   std::uint64_t get_checked_count() const { return checked_count_; }
+  void enable_long_reads() { sends_long_reads_ = true; }
   double get_threaded_count() const { return threaded_count_; }
 
  private:
   void start_query() {
-    ++query_number_;
+    query_index_ = ++query_number_ % (kQueries.size() - (sends_long_reads_ ? 0 : 1));
     const std::uint64_t next_epoch = last_epoch_.load().value + 1;
     epoch_ = Epoch(next_epoch - context_.loop.generate_random() % std::min(next_epoch, 5UL));
-    execution_.start(*plan_cache_.get_plan(kQueries[query_number_ % kQueries.size()], catalog_), {},
+    execution_.start(*plan_cache_.get_plan(kQueries[query_index_], catalog_), {},
                      {epoch_});
     continue_query();
   }
 
   void continue_query() {
-    const bool is_long = query_number_ % kQueries.size() == kQueries.size() - 1;
+    const bool is_long = query_index_ == kQueries.size() - 1;
     const ReadPriority priority = is_long ? ReadPriority::kBackground : ReadPriority::kInteractive;
     ExecutionState state = ExecutionState::kRunnable;
     while (state == ExecutionState::kRunnable) {
@@ -170,7 +171,7 @@ class QueryWorker {
     if (state == ExecutionState::kWaiting) return;
     ASSERT_EQ(state, ExecutionState::kFinished) << execution_.get_error().message;
     EXPECT_EQ(execution_.get_result().values.at(0).get_int(), compute_expected_sum(epoch_))
-        << kQueries[query_number_ % kQueries.size()] << " at epoch " << epoch_.value;
+        << kQueries[query_index_] << " at epoch " << epoch_.value;
     MetricSamples samples;
     reader_.collect_metrics(samples);
     threaded_count_ =
@@ -196,6 +197,8 @@ class QueryWorker {
   PlanCache plan_cache_{settings_.query};
   QueryExecution execution_{settings_.query};
   std::uint64_t query_number_ = 0;
+  std::size_t query_index_ = 0;
+  std::atomic<bool> sends_long_reads_ = false;
   std::uint64_t ignored_read_count_ = 0;
   Epoch epoch_;
   std::atomic<std::uint64_t> checked_count_ = 0;
@@ -339,6 +342,7 @@ TEST_F(StorageReaderTest, ReadsExactSnapshotsWhileReplicasApplyDifferentEpochs) 
 
 // CRASH-114.
 TEST_F(StorageReaderTest, ReadsExactSnapshotsOnTheThreadsOfLongReads) {
+  for (QueryWorker& worker : workers_) worker.enable_long_reads();
   for (const QueryWorker& worker : workers_)
     append_epochs_until([&] { return worker.get_threaded_count() >= 3; });
 }
