@@ -126,6 +126,7 @@ class SharedLatch {
   void end_turn() {
     if (has_turn()) turns_.end_turn(std::chrono::steady_clock::now());
   }
+  Duration take_writer_wait_time() { return turns_.take_wait_time(); }
   // For the writer, wherever the data is consistent. If it holds the latch and readers wait, it
   // lets them enter and then locks again. After a slow reader, several calls do nothing, so that
   // the writer does not wait for such a reader after every few records.

@@ -1,7 +1,6 @@
 #include "base/writer_turns.h"
 
 #include <algorithm>
-#include <utility>
 
 namespace epochgraph {
 namespace {
@@ -31,6 +30,7 @@ void WriterTurns::record_slow_reader(TimePoint now) {
 void WriterTurns::record_lock(TimePoint now, bool has_competed) {
   if (wait_start_ == TimePoint()) return;
   const Duration wait = now - std::exchange(wait_start_, {});
+  wait_time_ += wait;
   if (phase_ == Phase::kWaiting) {
     phase_ = Phase::kWriterTurn;
     turn_start_ = now;
@@ -45,7 +45,10 @@ void WriterTurns::record_lock(TimePoint now, bool has_competed) {
 }
 
 bool WriterTurns::try_begin_step(TimePoint now) {
-  if (phase_ == Phase::kWriterTurn && now >= turn_end_) end_turn(now);
+  if (phase_ == Phase::kWriterTurn && now >= turn_end_) {
+    end_turn(now);
+    if (phase_ == Phase::kScanTurn) wait_time_ += std::max<Duration>(turn_end_ - now, 0s);
+  }
   if (phase_ != Phase::kScanTurn) return true;
   if (now < turn_end_) return false;
   phase_ = Phase::kIdle;

@@ -7,6 +7,7 @@
 #include <atomic>
 #include <chrono>
 #include <cstdint>
+#include <utility>
 
 #include "base/spin_wait.h"
 
@@ -46,6 +47,8 @@ class WriterTurns {
   bool try_begin_step(TimePoint now);
   // The refused scans then get a turn of half the length.
   void end_turn(TimePoint now);
+  // The time that slow readers have cost the writer since the previous call.
+  Duration take_wait_time() { return std::exchange(wait_time_, {}); }
 
  private:
   enum class Phase : std::uint8_t { kIdle, kWaiting, kWriterTurn, kScanTurn };
@@ -57,6 +60,7 @@ class WriterTurns {
   TimePoint wait_start_;  // Zero unless the last attempt has failed.
   TimePoint turn_start_;
   TimePoint turn_end_;
+  Duration wait_time_{};
 };
 
 }  // namespace epochgraph

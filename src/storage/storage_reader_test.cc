@@ -142,8 +142,7 @@ class QueryWorker {
     query_index_ = ++query_number_ % (kQueries.size() - (sends_long_reads_ ? 0 : 1));
     const std::uint64_t next_epoch = last_epoch_.load().value + 1;
     epoch_ = Epoch(next_epoch - context_.loop.generate_random() % std::min(next_epoch, 5UL));
-    execution_.start(*plan_cache_.get_plan(kQueries[query_index_], catalog_), {},
-                     {epoch_});
+    execution_.start(*plan_cache_.get_plan(kQueries[query_index_], catalog_), {}, {epoch_});
     continue_query();
   }
 

@@ -12,16 +12,39 @@ constexpr double kMinBusySeconds = 0.5;
 constexpr double kMinUpdateShare = 1.0 / 6;
 // A merge must copy edges much faster than they change.
 constexpr double kMergeRateWeight = 4;
+// A writer is saturated if it applies no epoch sooner than this after its arrival.
+constexpr Duration kMinSaturatedDelay = 50ms;
+// Longer than a partition needs for the backlog of a pause of 10 s.
+constexpr Duration kMinSaturationTime = 2s;
+// Of the partition's updates. A split then at least halves the writer's work.
+constexpr double kMinSaturatingShare = 0.5;
+constexpr double kMinReaderWaitShare = 0.25;
 
 }  // namespace
 
-std::vector<NodeKey> HubDetector::select_hubs(std::span<const HubCandidate> candidates,
+bool HubDetector::saturates_partition(const HubSample& candidate, Duration elapsed_time) const {
+  const WriterLoad& writer = candidate.writer;
+  if (writer.min_apply_delay < kMinSaturatedDelay || writer.is_behind_majority ||
+      candidate.update_share < kMinSaturatingShare) {
+    return false;
+  }
+  // Every import saturates a partition, but not by its readers.
+  const bool waits_for_readers = writer.reader_wait_time >= kMinReaderWaitShare * elapsed_time;
+  const double update_count = static_cast<double>(candidate.update_count) -
+                              (waits_for_readers ? 0 : static_cast<double>(candidate.degree_growth));
+  // A quieter node would be merged again.
+  const double rate = update_count / std::chrono::duration<double>(elapsed_time).count();
+  return compute_threshold_ratio({.updates_per_second = rate}) >= 1;
+}
+
+std::vector<NodeKey> HubDetector::select_hubs(std::span<const HubSample> candidates,
                                               Duration elapsed_time) {
   const auto min_rate = static_cast<double>(settings_.hub_split_updates_per_second);
   const double min_update_count = min_rate * std::chrono::duration<double>(elapsed_time).count();
   std::map<NodeKey, double> previous_counts = std::exchange(update_counts_, {});
+  std::map<NodeKey, Duration> previous_times = std::exchange(saturation_times_, {});
   std::vector<HubCandidate> hubs;
-  for (const HubCandidate& candidate : candidates) {
+  for (const HubSample& candidate : candidates) {
     // Growth counts toward hub_split_degree instead, since its rate during an import means nothing.
     const double update_count =
         static_cast<double>(candidate.update_count) - static_cast<double>(candidate.degree_growth);
@@ -29,6 +52,10 @@ std::vector<NodeKey> HubDetector::select_hubs(std::span<const HubCandidate> cand
     if (update_count >= min_update_count && candidate.update_share >= kMinUpdateShare) {
       update_counts_[candidate.key] = previous_counts[candidate.key] + update_count;
       is_hub = is_hub || update_counts_[candidate.key] >= min_rate * kMinBusySeconds;
+    }
+    if (saturates_partition(candidate, elapsed_time)) {
+      saturation_times_[candidate.key] = previous_times[candidate.key] + elapsed_time;
+      is_hub = is_hub || saturation_times_[candidate.key] >= kMinSaturationTime;
     }
     if (is_hub) hubs.push_back(candidate);
   }

@@ -11,20 +11,35 @@
 
 namespace epochgraph::storage {
 
+// Of one replica, since the previous call of HubDetector::select_hubs.
+struct WriterLoad {
+  Duration min_apply_delay{};      // See Replica::take_min_apply_delay.
+  Duration reader_wait_time{};     // See WriterTurns::take_wait_time.
+  bool is_behind_majority = false;  // Its backlog then throttles no ingestion.
+};
+
+struct HubSample : HubCandidate {
+  WriterLoad writer;
+};
+
 class HubDetector {
  public:
   // `settings` outlives the detector.
   explicit HubDetector(const StorageSettings& settings) : settings_(settings) {}
 
   // `candidates` covers the `elapsed_time` since the previous call. The busiest hub is first.
-  std::vector<NodeKey> select_hubs(std::span<const HubCandidate> candidates, Duration elapsed_time);
+  std::vector<NodeKey> select_hubs(std::span<const HubSample> candidates, Duration elapsed_time);
   // See SplitNodeLoad::threshold_ratio.
   double compute_threshold_ratio(const FragmentLoad& load) const;
 
  private:
+  bool saturates_partition(const HubSample& candidate, Duration elapsed_time) const;
+
   const StorageSettings& settings_;
   // For each node above the rate threshold: its updates since it was last below.
   std::map<NodeKey, double> update_counts_;
+  // For each node that saturates its partition: for how long it has.
+  std::map<NodeKey, Duration> saturation_times_;
 };
 
 }  // namespace epochgraph::storage

@@ -6,7 +6,8 @@ namespace epochgraph::storage {
 namespace {
 
 // The time after which a node with the per-second `candidate` is selected; 0 if it never is.
-Duration find_selection_time(HubCandidate candidate) {
+Duration find_selection_time(const HubCandidate& node, WriterLoad writer = {}) {
+  HubSample candidate{node, writer};
   const StorageSettings settings;
   HubDetector detector(settings);
   candidate.update_count /= 4;
@@ -29,6 +30,22 @@ TEST(HubDetectorTest, IgnoresImportsAndLoadsThatOnePartitionHandles) {
   EXPECT_EQ(
       find_selection_time({.update_count = 300'000, .update_share = 0.9, .degree_growth = 299'000}),
       0s);
+}
+
+TEST(HubDetectorTest, SelectsASlowerNodeThatSaturatesItsPartition) {
+  const HubCandidate updated{.update_count = 30'000, .update_share = 0.8};
+  const WriterLoad saturated{.min_apply_delay = 80ms};
+  EXPECT_EQ(find_selection_time(updated, saturated), 2s);
+  EXPECT_EQ(find_selection_time(updated, {.min_apply_delay = 5ms}), 0s);
+  EXPECT_EQ(find_selection_time(updated, {.min_apply_delay = 1s, .is_behind_majority = true}), 0s);
+  EXPECT_EQ(find_selection_time({.update_count = 30'000, .update_share = 0.3}, saturated), 0s);
+  EXPECT_EQ(find_selection_time({.update_count = 10'000, .update_share = 0.8}, saturated), 0s);
+}
+
+TEST(HubDetectorTest, SelectsAGrowingNodeOnlyIfReadersSaturateItsPartition) {
+  const HubCandidate growing{.update_count = 60'000, .update_share = 0.8, .degree_growth = 60'000};
+  EXPECT_EQ(find_selection_time(growing, {.min_apply_delay = 80ms, .reader_wait_time = 10ms}), 0s);
+  EXPECT_EQ(find_selection_time(growing, {.min_apply_delay = 80ms, .reader_wait_time = 90ms}), 2s);
 }
 
 }  // namespace

@@ -40,17 +40,20 @@ void HubService::send_statistics() {
   timer_.start_if_idle(kStatisticsInterval);
   const MonotonicTime now = context_.loop.get_time();
   HubStatistics statistics;
-  std::vector<HubCandidate> candidates;
+  std::vector<HubSample> candidates;
   CatalogPtr catalog;
   for (const auto& [partition_id, replica] : replica_set_.get_replicas()) {
     const PartitionLock partition = replica->lock_partition();
     const std::vector<HubCandidate> nodes = partition->take_hub_candidates();
     const std::vector<FragmentLoad> loads = partition->take_fragment_loads(kMaxLoadCount);
+    const WriterLoad writer{replica->take_min_apply_delay(),
+                            partition->get_latch().take_writer_wait_time(),
+                            replica->get_applied_epoch() < replica_set_.get_closed_epoch()};
     // A replica that is catching up applies faster than events arrive.
     if (!replica->is_serving()) continue;
     catalog = partition->get_latest_snapshot().get_catalog();
     if (catalog->cluster_version < kFourthClusterVersion) continue;
-    candidates.insert(candidates.end(), nodes.begin(), nodes.end());
+    for (const HubCandidate& node : nodes) candidates.push_back({node, writer});
     for (const FragmentLoad& load : loads)
       statistics.loads.push_back({load.key, partition_id, detector_.compute_threshold_ratio(load)});
   }
