@@ -1,8 +1,7 @@
 #include "storage/reads/scan_runner.h"
 
 #include <algorithm>
-
-#include "io/thread_scheduling.h"
+#include <ctime>
 
 namespace epochgraph::storage {
 namespace {
@@ -24,6 +23,12 @@ constexpr int kPausePerLostTime = 16;
 // Interrupts take less than this part of an otherwise idle core.
 constexpr int kIgnoredLossDivisor = 50;
 constexpr Duration kMaxOwedPause = 100ms;
+
+Duration get_thread_cpu_time() {
+  timespec time{};
+  clock_gettime(CLOCK_THREAD_CPUTIME_ID, &time);
+  return std::chrono::seconds(time.tv_sec) + Duration(time.tv_nsec);
+}
 
 }  // namespace
 
