@@ -18,4 +18,5 @@ gateway's commands. A change that deletes data now compares the schema with that
 `test_epoch_from_before_the_upgrade_permits_no_later_loss` shows it.
 
 **The recorded histories.** Their schema client begins its first change during a restore, and repeated that command without end after the restore had refused it.
-It now sends a new command, as the error advises. The checker accepts that conflict once, and only in a history with a restore.
+It now sends a new command, as the error advises. The checker accepts that conflict once, with its code, and only for a schema command that began before a restore ended.
+Its first version accepted the text in any record and at any time; `tests/history/test_restore_conflict.py` has those cases.

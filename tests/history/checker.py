@@ -27,7 +27,6 @@ from history.workload import (
     MAX_RUN_MS,
     REGISTER,
     RESTORE_CONFLICT_TEXT,
-    RESTORED_STREAM,
     RETENTION_MS,
 )
 
@@ -252,13 +251,22 @@ def check_restarted_gateways(history: History, report: Report) -> None:
                 report.check("acknowledged_stays_visible", is_visible, min_epoch, read)
 
 
+def is_restore_conflict(record: dict, error: dict, restore_end: float) -> bool:
+    return (
+        record["kind"] == "schema"
+        and error["code"] == "SEQUENCE_CONFLICT"
+        and RESTORE_CONFLICT_TEXT in error.get("message", "")
+        and record.get("command_start", restore_end) < restore_end
+    )
+
+
 def check_errors(history: History, report: Report) -> None:
     """Valid requests fail only with retryable errors, and retained epochs do not expire."""
     epoch_times = PrefixMaximum(
         (read["reply"]["epoch"], parse_time_ms(read["reply"])) for read in history.reads
     )
     # A restore refuses the one schema change that began before its completion.
-    may_conflict = any(log["stream"] == RESTORED_STREAM for log in history.select("log"))
+    restore_end = next((record["end"] for record in history.select("restore")), None)
     for record in history.select(
         "read", "ingest", "position", "schema", "schema_read", "load_read"
     ):
@@ -274,8 +282,8 @@ def check_errors(history: History, report: Report) -> None:
                 report.check(
                     "retention", now_ms - epoch_times.get(at_epoch) >= RETENTION_MS, record
                 )
-            elif may_conflict and RESTORE_CONFLICT_TEXT in error.get("message", ""):
-                may_conflict = False
+            elif restore_end is not None and is_restore_conflict(record, error, restore_end):
+                restore_end = None
             elif code != DEFECT_CODES.get(record.get("defect")):
                 is_retryable = code in RETRYABLE_CODES and error.get("retryable", True)
                 report.check("error_code", is_retryable, error, record)

@@ -31,6 +31,7 @@ class RecordedClient:
         self.generator = random.Random(f"{self.config['seed']} {name}")
         self.connection_sets = [{} for _ in range(PIPELINE_DEPTH)]
         self.events = []
+        self.command_start = 0.0  # When the current command requested its command_epoch.
 
     def choose_connection(self, set_index: int = 0) -> Connection:
         gateway = self.generator.choice(self.recorder.load_config()["gateways"])
@@ -42,12 +43,15 @@ class RecordedClient:
         connection = self.choose_connection()
         record = connection.send_request({"kind": "epoch"}, "GET", "/v1/epoch")
         if record["status"] == 200:
+            if not identity:
+                self.command_start = record["start"]
             identity.setdefault("command_epoch", record["reply"]["epoch"])
             identity.setdefault("command_id", secrets.randbits(63) + 1)
             path += ("&" if "?" in path else "?") + urllib.parse.urlencode(identity)
         elif record["status"] != 404:  # A gateway of release 0.3.0 or earlier lacks the route.
             return record
-        record = connection.send_request({"kind": "schema"}, "PUT", path, json.dumps(body))
+        record = {"kind": "schema"} | ({"command_start": self.command_start} if identity else {})
+        record = connection.send_request(record, "PUT", path, json.dumps(body))
         if workload.RESTORE_CONFLICT_TEXT in record["reply"].get("error", {}).get("message", ""):
             identity.clear()  # The command is refused for good, so the next copy is a new one.
         return record

@@ -10,8 +10,8 @@ from harness.events import upsert_edge, upsert_node
 from history import workload
 from history.disks import clear_directory
 from history.faults import FaultInjector
-from history.workload import RESTORED_STREAM
 
+RESTORED_STREAM = "restored"
 RESTORED_EVENT_COUNT = 1000
 
 
@@ -55,6 +55,8 @@ def finish_restore(injector: FaultInjector) -> None:
         cluster.wait_until_healthy()
         interrupt_restore(cluster, cluster.directory / "backup", target, 0)
     run_command("restore", "--url", cluster.get_url(), "--from", cluster.directory / "backup")
+    end = time.monotonic()
+    injector.recorder.write_record({"kind": "restore", "start": end, "end": end})
 
 
 def start_survivor(injector: FaultInjector, node_id: str) -> None:

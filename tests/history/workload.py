@@ -16,7 +16,6 @@ RETENTION_MS = 5000
 ITEM_COUNT = 16  # Per stream and generation.
 GENERATION_LENGTH = 2000  # Positions after which a stream uses new items, so splits keep occurring.
 CELL_COUNT = 5000
-RESTORED_STREAM = "restored"
 RESTORE_CONFLICT_TEXT = "a restore has changed the schema since this command started"
 HTTP_STREAMS = ["a", "b", "c"]
 KAFKA_STREAMS = ["topic/0", "topic/1"]
