@@ -42,21 +42,27 @@ struct Suppression {
 };
 
 // The time of an epoch, as it applies to stored deadlines. While epoch time lags the clocks, a
-// delete stores a *relative* deadline, which each step that closes such a gap postpones.
+// delete stores a *relative* deadline, which each step that closes such a gap postpones. From
+// cluster version 5 on, it is also *bounded*: the steps postpone it by at most the gap of its
+// epoch.
 struct SuppressionTime {
-  // Puts relative deadlines below kMinTimestampMs, and keeps their order.
-  static constexpr std::int64_t kRelativeBias = -(std::int64_t{1} << 52);
+  // Stored bounded deadlines are below this, other relative ones below kMinTimestampMs.
+  static constexpr std::int64_t kMinUnboundedDeadline = -(std::int64_t{1} << 62);
 
   TimestampMs timestamp = 0;
   std::int64_t confirmed_gap_ms = 0;  // Of the epoch's catalog.
 
-  std::int64_t make_relative_deadline(TimestampMs deadline) const {
-    return deadline < kMaxTimestampMs ? deadline - confirmed_gap_ms + kRelativeBias : deadline;
-  }
+  // Steps postpone the result by up to `max_delay_ms`, rounded up. It is unbounded if that is
+  // absent, or if `deadline` is after the year 2108.
+  std::int64_t make_relative_deadline(TimestampMs deadline,
+                                      std::optional<std::int64_t> max_delay_ms) const;
   TimestampMs resolve_deadline(std::int64_t stored_deadline) const {
-    if (stored_deadline >= kMinTimestampMs) return stored_deadline;
-    return std::min(stored_deadline - kRelativeBias + confirmed_gap_ms, kMaxTimestampMs);
+    return stored_deadline >= kMinTimestampMs ? stored_deadline
+                                              : resolve_relative_deadline(stored_deadline);
   }
+  TimestampMs resolve_relative_deadline(std::int64_t stored_deadline) const;
+  // By how much later steps can postpone a bounded deadline; 0 for any other.
+  std::int64_t compute_remaining_delay_ms(std::int64_t stored_deadline) const;
   bool precedes_deadline(std::int64_t stored_deadline) const {
     return timestamp < resolve_deadline(stored_deadline);
   }

@@ -268,17 +268,23 @@ void ReplicatedStore::apply_upsert(const Record& record, TimestampMs timestamp,
 void ReplicatedStore::add_suppression(const Record& record, const SuppressionTime& time,
                                       WorkBudget& budget) {
   auto [deadline, key] = read_suppression(record, time.timestamp);
-  const bool is_relative =
-      catalog_->pending_gap_ms > 0 && record.operation == Operation::kDeleteNode;
+  std::int64_t delay_ms = record.operation == Operation::kDeleteNode ? catalog_->pending_gap_ms : 0;
   const ReplicatedColumn& column = ensure_column({key.label, kSuppressionProperty});
   if (const Scalar stored = column.get_value(key, open_epoch_); !stored.is_null()) {
     const TimestampMs old_deadline = time.resolve_deadline(stored.bits);
     // A confirmation could move a relative deadline past `old_deadline`.
-    if (old_deadline >= deadline + (is_relative ? catalog_->pending_gap_ms : 0)) return;
+    if (old_deadline >= deadline + delay_ms) return;
+    // The result ends no earlier than either deadline, with a confirmation or without.
+    const TimestampMs max_deadline =
+        std::max(deadline + delay_ms, old_deadline + time.compute_remaining_delay_ms(stored.bits));
     deadline = std::max(deadline, old_deadline);
+    delay_ms = max_deadline - deadline;
     suppressions_.erase({stored.bits, key});
   }
-  store_deadline(key, is_relative ? time.make_relative_deadline(deadline) : deadline, budget);
+  const auto max_delay_ms =
+      catalog_->cluster_version >= kFifthClusterVersion ? std::optional(delay_ms) : std::nullopt;
+  store_deadline(key, delay_ms > 0 ? time.make_relative_deadline(deadline, max_delay_ms) : deadline,
+                 budget);
 }
 
 void ReplicatedStore::store_deadline(const NodeKey& key, std::int64_t stored_deadline,
@@ -290,9 +296,11 @@ void ReplicatedStore::store_deadline(const NodeKey& key, std::int64_t stored_dea
 
 std::optional<Suppression> ReplicatedStore::find_ended_suppression(
     const SuppressionTime& time) const {
-  // The relative deadlines precede the absolute ones.
-  for (const auto first :
-       {suppressions_.begin(), suppressions_.lower_bound({kMinTimestampMs, {}})}) {
+  // The bounded deadlines precede the other relative ones, and those the absolute ones. A bounded
+  // one may end before its predecessor, and is then removed after it.
+  for (const auto first : {suppressions_.begin(),
+                           suppressions_.lower_bound({SuppressionTime::kMinUnboundedDeadline, {}}),
+                           suppressions_.lower_bound({kMinTimestampMs, {}})}) {
     if (first != suppressions_.end() && !time.precedes_deadline(first->deadline)) return *first;
   }
   return std::nullopt;
