@@ -15,4 +15,9 @@
 **Second fix.** A model tester of the fix found two waits that a request without `command_epoch` could outlast unnoticed: a source's lookup of its topic, and a starting gateway's wait for its first epoch.
 If the client has closed its connection, the command now counts as sent before that wait. `test_source_whose_client_left_during_the_lookup_is_refused` and `test_starting_gateway_refuses_an_abandoned_request` show it.
 
-**Open, and not tried.** During an upgrade, a late copy can follow a command that a gateway of 0.3.0 has run, since that records none. `tests/upgrade/test_commands.py` has the expected failure.
+**Third fix.** During an upgrade, a late copy could follow a command that a gateway of 0.3.0 had run, since that records none. An upgraded gateway now infers such commands from its feed: a change of a query set, the schema, the nodes or a load.
+It refuses a `command_epoch` for these subjects from before the epochs that it has received, if the cluster had version 4 then. So a command that fails over to a gateway which has just restarted may have to be sent again.
+`test_late_commands_yield_to_those_of_a_gateway_of_the_last_release` shows it.
+
+**Open.** A command of a gateway of 0.3.0 that changes nothing leaves no trace in the log, so no upgraded node can know of it; `tests/upgrade/test_commands.py` has the expected failure.
+A copy that has passed its gateway's check before the other command is not refused either, because a leader of 0.3.0 takes only one condition. Restores are not inferred. Those two cases have no test, and no fix was tried.

@@ -81,11 +81,38 @@ def test_epoch_from_before_the_upgrade_permits_no_later_loss(mixed_cluster: Clus
     assert reply.error_code == "SEQUENCE_CONFLICT"
 
 
-@expect_bug("WRONG-84")
-def test_late_query_set_yields_to_one_of_a_gateway_of_the_last_release(mixed_cluster) -> None:
-    path, epoch = "/v1/query-sets/s", fetch_epoch(mixed_cluster)
+def test_late_commands_yield_to_those_of_a_gateway_of_the_last_release(
+    mixed_cluster: Cluster,
+) -> None:
+    epoch, release_version = fetch_epoch(mixed_cluster), get_cluster_version(mixed_cluster)
     query_set = {"queries": [{"query": "RETURN 1"}]}
-    mixed_cluster.create_client(1).send_request("PUT", path, query_set).get_success_body()
-    target = f"{path}?command_epoch={epoch}"
-    if mixed_cluster.create_client(0).send_request("PUT", target, query_set).status == 200:
+    label = {"id": "int", "props": {"x": "int"}}
+    old_client = mixed_cluster.create_client(1)
+    old_client.send_request("PUT", "/v1/query-sets/s", query_set).get_success_body()
+    old_client.put_schema({"nodes": {"A": label}})
+
+    def check_late_commands() -> None:
+        for method, path, body in [
+            ("PUT", "/v1/query-sets/s", query_set),
+            ("DELETE", "/v1/query-sets/s", None),
+            ("PUT", "/v1/schema", {"nodes": {"A": label | {"index": ["x"]}}}),
+        ]:
+            target = f"{path}?command_epoch={epoch}"
+            reply = mixed_cluster.create_client(0).send_request(method, target, body)
+            assert reply.error_code == "SEQUENCE_CONFLICT", path
+
+    check_late_commands()
+    restart_node(mixed_cluster, mixed_cluster.get_nodes("gateway")[1]["id"])
+    wait_until(lambda: get_cluster_version(mixed_cluster) > release_version, "raised version")
+    check_late_commands()
+    target = f"/v1/query-sets/other?command_epoch={epoch}"
+    mixed_cluster.create_client(0).send_request("PUT", target, query_set).get_success_body()
+
+
+@expect_bug("WRONG-84")
+def test_late_schema_yields_to_a_command_without_an_effect(mixed_cluster: Cluster) -> None:
+    nodes, epoch = {"A": {"id": "int"}}, fetch_epoch(mixed_cluster)
+    mixed_cluster.create_client(1).put_schema({"nodes": nodes})
+    target, schema = f"/v1/schema?command_epoch={epoch}", {"nodes": nodes | {"B": {"id": "int"}}}
+    if mixed_cluster.create_client(0).send_request("PUT", target, schema).status == 200:
         raise BugIsPresent("the outdated command was applied")

@@ -112,8 +112,10 @@ Status CommandRunner::start_attempt(const RunPtr& run) {
                       "command_epoch is {}, but the newest epoch of this cluster is {}",
                       run->identity.epoch, newest_epoch_);
   }
-  const Status order = check_subject_is_unchanged(
-      request.subject, run->identity.epoch, std::bind_front(&CommandRunner::find_value, this));
+  Status order = check_subject_is_unchanged(request.subject, run->identity.epoch,
+                                            std::bind_front(&CommandRunner::find_value, this));
+  if (order)
+    order = timeline_.get_unrecorded_commands().check_subject(request.subject, run->identity.epoch);
   if (CommandHistory(find_value(request.subject)).find_command_epoch(run->identity.id) ||
       ((!order || is_retry) && request.is_satisfied && request.is_satisfied())) {
     wait_for_effect(run, newest_epoch_);

@@ -12,6 +12,7 @@ namespace epochgraph {
 
 bool EpochTimeline::apply_update(FeedUpdate update, MonotonicTime now) {
   if (update.base && (!has_history() || update.base->epoch > get_newest_epoch())) {
+    unrecorded_commands_.record_base(has_history() ? newest_catalog_.get() : nullptr, *update.base);
     entries_.clear();
     last_changes_.clear();
     // Views may still read the previous object.
@@ -25,7 +26,9 @@ bool EpochTimeline::apply_update(FeedUpdate update, MonotonicTime now) {
   }
   if (!has_history() || update.previous_epoch > get_newest_epoch()) return false;
   for (EpochSummary& summary : update.epochs) {
-    if (summary.epoch > get_newest_epoch()) append_epoch(summary, now);
+    if (summary.epoch <= get_newest_epoch()) continue;
+    unrecorded_commands_.record_epoch(*newest_catalog_, summary);
+    append_epoch(summary, now);
   }
   advance_durable_epoch(update.closed_epoch);
   const bool is_close_saved = is_defect_injected(Defect::kAcknowledgeUnrecordedClose);

@@ -7,6 +7,7 @@
 
 #include "gateway/view/metadata_table.h"
 #include "gateway/view/timeline_view.h"
+#include "gateway/view/unrecorded_commands.h"
 
 namespace epochgraph {
 
@@ -27,6 +28,7 @@ class EpochTimeline : public TimelineView {
   std::vector<const StreamHistories::value_type*> list_recent_streams(std::size_t max_count) const;
   // At the newest epoch.
   const MetadataTable& get_metadata() const { return metadata_; }
+  const UnrecordedCommands& get_unrecorded_commands() const { return unrecorded_commands_; }
 
  private:
   using TimelineView::apply_changes;
@@ -36,6 +38,7 @@ class EpochTimeline : public TimelineView {
 
   std::shared_ptr<SharedStreams> writable_streams_;  // Equals streams_ once there is history.
   MetadataTable metadata_;
+  UnrecordedCommands unrecorded_commands_;
   // The epoch and the stream of each change after the horizon, in epoch order.
   std::deque<std::pair<Epoch, StreamHistories::iterator>> changes_;
   // The epoch of the last change and the name of each stream.

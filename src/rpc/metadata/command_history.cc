@@ -53,15 +53,19 @@ std::string CommandHistory::encode_with_command(std::uint64_t id, Epoch previous
   return kFormatVersion + encode_to_string(stored);
 }
 
+Error make_conflict_error(std::string_view cause, std::string_view subject, Epoch epoch) {
+  return make_error(ErrorCode::kSequenceConflict,
+                    "{} {} since this command started, at epoch {}; check the current state, and "
+                    "send a new command",
+                    cause, describe_subject(subject), epoch);
+}
+
 Status check_subject_is_unchanged(std::string_view subject, Epoch epoch,
                                   MetadataLookup find_value) {
   for (const std::string_view key : {subject, kRestoreCompletionSubject}) {
     if (!CommandHistory(find_value(key)).has_change_after(epoch)) continue;
-    return make_error(ErrorCode::kSequenceConflict,
-                      "{} has changed {} since this command started, at epoch {}; check the "
-                      "current state, and send a new command",
-                      key == subject ? "another command" : "a restore", describe_subject(subject),
-                      epoch);
+    return make_conflict_error(
+        key == subject ? "another command has changed" : "a restore has changed", subject, epoch);
   }
   return {};
 }

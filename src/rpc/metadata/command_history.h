@@ -45,6 +45,9 @@ class CommandHistory {
   std::vector<CommandIdentity> commands_;  // The newest first.
 };
 
+// `cause` precedes the subject in the message. The command has started at `epoch`.
+Error make_conflict_error(std::string_view cause, std::string_view subject, Epoch epoch);
+
 // Fails with kSequenceConflict if `subject` has changed after `epoch`.
 Status check_subject_is_unchanged(std::string_view subject, Epoch epoch, MetadataLookup find_value);
 
