@@ -16,8 +16,12 @@ A model tester of the clocks showed that each new leader restarted that delay, s
 | Treat the downtime of a reboot so too | Every reboot of all hosts would need an operator. |
 | Adopt steps if the schema has no `ttl` | The correction would still fail the queries of the current time. |
 
-**What remains.** A clock that is wrong by less than the step limit when most sequencers' hosts reboot. Its inputs equal those of a longer downtime.
+**Second fix.** Hosts that rebooted one after another with wrong clocks each counted the error as their downtime, although the others had measured the time. A member now counts a downtime only if the log's time is unconfirmed when it joins.
+`SmallStepAtSuccessiveRebootsNeedsConfirmation` shows it.
+
+**What remains.** Most sequencers reboot at once, or while the time is unconfirmed, with clocks that are ahead by less than the step limit. After a reboot of all, the inputs equal those of a longer downtime, so every rule that ever adopts a downtime by itself adopts this error too.
+The only other rule needs an operator after every such reboot. Where a minority kept running, its monotonic clock could refute the step; that was not tried. `tests/known_bugs/test_clock_gaps.py` has the expected failure.
 
 **Cost.** After a pause of most sequencers' virtual machines with frozen clocks, the status has a problem until `POST /v1/clock`. Queries and checkouts continue.
 
-**Tests.** `LeaderChangeDoesNotRestartTheDelayOfAStep`, `SmallStepOfRunningClocksNeedsConfirmation` and `CorrectedSmallStepDestroysNoEdge`. Four tests of `ClockTest` need a member that adopts a step, and now reboot the members during it.
+**Tests.** `LeaderChangeDoesNotRestartTheDelayOfAStep`, `SmallStepOfRunningClocksNeedsConfirmation` and `CorrectedSmallStepDestroysNoEdge`. Four tests of `ClockTest` need a member that adopts a step, and now reboot all members at once during it.

@@ -52,9 +52,10 @@ A driver takes no state from an uncommitted transaction, and names no session. S
 | --- | --- |
 | T reaches a gateway G that is cut off | In history A, all hosts that G cannot reach, with most sequencers, lose power at time t. G must answer N with its last closed epoch E. In history B, they are only cut off at t. To them G is down, so they must close later epochs and answer with one, which a session reads and rolls back. G receives the same input in both, so it answers T with E. A lease only moves the error: either G refuses in A, or the others stop when G is down. |
 | A partition's running replicas cannot apply the unclosed epoch, as when they wait for memory | N must read that partition at the closed epoch, and T must not. The gateway answers both, once the partition has lagged for 1 s. |
+| The client has lost its connection, and the first gateway has not noticed | The cluster sees an open transaction and N. It would have to bind every transaction to the epoch of each open one, so that one bounded client moves all default reads in every stall, also past a partition that has just begun to lag. That rule is possible, and was not built because of this cost. |
 
 Refusing transactions on a gateway without a leader, as the record suggests, is the first horn: it ends all Bolt queries while most sequencers are down.
 Refusing only while another gateway is ready keeps those, but covers only a gateway that reaches gateways and no sequencer, and only from 2.5 s on, since readiness outlasts a leader by 2 s.
-Routing tables already omit that gateway. A gateway that crashes between the rows and its announcement also leaves T unbound.
+Routing tables already omit that gateway. The leader covers [a cut link between gateways, and a gateway's crash](WRONG-151-cut-link-between-gateways.md).
 
-A session that commits each transaction, or passes `min_epoch` in its metadata, is immune. `tests/known_bugs/test_session_epochs.py` shows the first case.
+A session that commits each transaction, or passes `min_epoch` in its metadata, is immune. `tests/known_bugs/test_session_epochs.py` shows each case.

@@ -18,6 +18,8 @@ every 50 ms. The closed epoch now takes the age of the empty, durable epochs aft
 | The new gateway is cut off, and the others have moved on | The other hosts have lost power. Queries must then continue at the last closed epoch. A lease could only turn that reply into an error. |
 | The earlier reply had `closed: false` | The query is a new client's, which must get the closed epoch: the newer one is unreadable on the stalled partition. |
 
+The leader's [uncommitted epoch](WRONG-151-cut-link-between-gateways.md) does not help HTTP: every reply with `closed: false` would raise it, so one bounded client would move all default queries and every new connection off the closed epoch.
+
 **Tests.** `tests/cluster/queries/test_session_order.py` and `SessionOrderTest`. `tests/known_bugs/test_session_epochs.py` shows both open cases. [WRONG-10](WRONG-10-bolt-session-after-rollback.md#after-an-unclosed-epoch) closes the second for Bolt, and has the proof of the first.
 
 **Cost.** One confirmed probe per connection. An epoch becomes readable one commit later, together with its acknowledgement.

@@ -143,7 +143,8 @@ None is written below that version.
 | Snapshot, version 5 | The time ranges of forgotten requests, and the kind of each group of request ids |
 | Metadata | The earlier commands of each subject under `command/` and `source/command/` (`src/rpc/metadata/command_history.cc`); a list of ranges in `backup-request-time` |
 | Sources | The `ValueRules` of each name under `source/value-rules/` |
-| Messages | The condition of `SubmitCommand`; `recorded_closed_epoch` in the reply to a probe; `uncommitted_epoch` in a `ReadinessAnnouncement` |
 | Messages about slow machines | `DelayProbe` and `DelayProbeReply` |
+| Messages | The condition of `SubmitCommand`; `recorded_closed_epoch` in the reply to a probe; `uncommitted_epoch` in a `ReadinessAnnouncement`, a probe and its reply; `location_vote` in `MemberHeadroom` |
+| Replicated values | Bounded relative deadlines of suppressions (`src/model/suppression.cc`) |
 
 Two metadata keys are also written at version 4, because 0.3.0 ignores them: `source/caught-up-time/NAME`, and `clock/upgrade-time-v1` (`src/rpc/metadata/upgrade_time.h`).

@@ -46,6 +46,6 @@ An absolute time in every epoch would have made no epoch empty, and a gateway sh
 
 - While the time server is ahead, windows and TTLs hide recent edges. The reply is labelled, and the edges return with the correction.
 - Until the confirmation, edges stay in memory for their TTL plus the gap: 13 times as long for 30 minutes and six hours. Ingestion is throttled if memory runs out.
-- An upsert of an edge that has expired only by the clocks keeps the edge's other properties.
-- A suppression from a gap can [end late](../bugs/WRONG-79-suppression-in-an-unconfirmed-backup.md).
-- An error within the step limit is still adopted after 30 s.
+- An upsert of an edge that has expired only by the clocks [keeps the edge's other properties](../bugs/R10-upsert-of-a-hidden-edge.md).
+- A suppression from a gap can [end late](../bugs/R11-suppression-ends-late.md).
+- An error within the step limit is still adopted [after a reboot of most sequencers](../bugs/R2-small-clock-step-removes-edges.md).

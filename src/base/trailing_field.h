@@ -8,9 +8,9 @@
 namespace epochgraph {
 
 // Takes no bytes while `value` is empty, so the message then has the encoding of the earlier
-// version. The sender sets `value` only if the cluster version has the field. It must be the last
-// field of the outermost struct, since the decoder detects it by the remaining bytes; several new
-// fields share one struct `T`.
+// version. The sender sets `value` only if the cluster version has the field. The decoder detects
+// it by the remaining bytes, so only other trailing fields may follow it in the outermost struct,
+// and those stay empty while it is.
 template <typename T>
 struct TrailingField {
   std::optional<T> value;

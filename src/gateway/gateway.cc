@@ -30,7 +30,8 @@ struct Gateway::Components {
   ClusterView& view = follower.get_view();
   SharedGatewayState shared{follower.get_publisher(),
                             std::bind_front(&Components::fetch_bolt_routes, this),
-                            std::bind_front(&Components::announce_uncommitted_epoch, this)};
+                            std::bind_front(&Components::announce_uncommitted_epoch, this),
+                            follower.get_uncommitted_epoch()};
   QueryFrontend frontend{context, settings, view, shared};
   ReadDispatcher& dispatcher = frontend.get_dispatcher();
   PartitionExporter exporter{context.loop, view, dispatcher};
@@ -57,7 +58,7 @@ struct Gateway::Components {
              const Gateway& gateway)
       : context(server_context),
         settings(gateway_settings),
-        directory(context, follower, frontend.get_freshness(), shared.uncommitted_epoch,
+        directory(context, follower, frontend.get_freshness(),
                   [&gateway] { return gateway.check_readiness().is_ok(); }) {
     shared.event_submitter = &event_submitter;
   }

@@ -4,12 +4,12 @@
 
 #include <absl/functional/any_invocable.h>
 
-#include <atomic>
 #include <vector>
 
 #include "gateway/query/server_delays.h"
 #include "gateway/query/shared_query_load.h"
 #include "gateway/status/cluster_status.h"
+#include "gateway/view/uncommitted_epoch.h"
 #include "gateway/view/view_publisher.h"
 
 namespace epochgraph {
@@ -24,7 +24,7 @@ struct SharedGatewayState {
       fetch_bolt_routes;
   // Likewise. See GatewayDirectory::announce_uncommitted_epoch.
   absl::AnyInvocable<void(EventLoop&, Epoch, Task) const> announce_uncommitted_epoch;
-  std::atomic<Epoch> uncommitted_epoch;  // Only the GatewayDirectory writes it.
+  UncommittedEpoch& uncommitted_epoch;
   SharedQueryLoad query_load;
   SharedServerDelays server_delays;
   // The front ends whose StorageConnector has not finished.

@@ -215,6 +215,8 @@ struct FreshnessProbe {
   // From cluster version 4 on. True if no request waits for the reply, so that the probe may wait
   // for the round of the next log entry.
   TrailingField<bool> is_periodic;
+  // From kFifthClusterVersion on, and only after `is_periodic`. See UncommittedEpoch.
+  TrailingField<Epoch> uncommitted_epoch;
 };
 
 struct FreshnessReply {
@@ -227,6 +229,8 @@ struct FreshnessReply {
   // The newest close that the committed log records. A close record repeats the number of the epoch
   // before it, so `committed_epoch` does not imply it. Sent from kFifthClusterVersion on.
   TrailingField<Epoch> recorded_closed_epoch;
+  // Only after `recorded_closed_epoch`. See UncommittedEpochTracker.
+  TrailingField<Epoch> uncommitted_epoch;
 };
 
 // Replaces the gateway's previous subscription at that member.

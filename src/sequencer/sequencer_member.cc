@@ -85,6 +85,7 @@ SequencerMember::SequencerMember(const ServerContext& context, const SequencerSe
   context_.messenger.register_connection_loss_handler([this](ServerId peer) {
     slice_feed_.remove_server(peer);
     gateway_feed_.remove_subscription(peer);
+    if (leader_) leader_->handle_connection_loss(peer);
   });
   schedule_iteration();
 }
@@ -296,8 +297,7 @@ void SequencerMember::run_iteration() {
     return schedule_wakeup(now + kTickInterval);
   }
   progress_.advance_closed_epoch();
-  clock_.update_offset(history_.get_state().timestamp,
-                       history_.get_state().metadata.find_value(kUnconfirmedTimeKey) != nullptr,
+  clock_.update_offset(history_.get_state().timestamp, is_time_unconfirmed(),
                        history_.get_catalog().schema);
   run_periodic_work(now);
 
@@ -373,8 +373,8 @@ Leader* SequencerMember::update_leader() {
     spdlog::info("elected leader of term {}", raft_.get_term());
     ++counters_.won_election_count;
     inbound_link_ = InboundLinkMonitor(context_.loop.get_time());
-    leader_.emplace(
-        LeaderDependencies{context_, settings_, raft_, history_, progress_, peers_, counters_});
+    leader_.emplace(LeaderDependencies{context_, settings_, raft_, history_, progress_, peers_,
+                                       headroom_.get_location_votes(), counters_});
   }
   return leader_ ? &*leader_ : nullptr;
 }
@@ -428,9 +428,13 @@ Status SequencerMember::apply_committed_entries(MonotonicTime now) {
       raft_.get_leader()) {
     spdlog::info("rejoined the sequencer group at epoch {}", history_.get_last_epoch());
     has_caught_up_ = true;
-    clock_.join_group(history_.get_state().timestamp);
+    clock_.join_group(history_.get_state().timestamp, is_time_unconfirmed());
   }
   return {};
+}
+
+bool SequencerMember::is_time_unconfirmed() const {
+  return history_.get_state().metadata.find_value(kUnconfirmedTimeKey) != nullptr;
 }
 
 void SequencerMember::adopt_catalog() {

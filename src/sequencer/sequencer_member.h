@@ -58,6 +58,7 @@ class SequencerMember {
   // Decodes a leader's snapshot from the disk, and then replaces the history.
   void install_snapshot();
   Status apply_committed_entries(MonotonicTime now);
+  bool is_time_unconfirmed() const;
   void adopt_catalog();
   LeaderHint get_hint() const { return {raft_.get_term(), raft_.get_leader()}; }
 

@@ -31,6 +31,9 @@ ClusterStatusReply SequencerMember::make_status() const {
         std::back_inserter(status.clock_problems));
     std::ranges::move(describe_site_violations(history_.get_catalog().topology),
                       std::back_inserter(status.clock_problems));
+    std::ranges::move(
+        headroom_.get_location_votes().describe_differences(history_.get_catalog().topology, now),
+        std::back_inserter(status.clock_problems));
   }
   if (const auto blocked = raft_.is_leader() ? raft_.get_replicator().list_blocked_followers()
                                              : std::vector<ServerId>();
@@ -131,8 +134,7 @@ void SequencerMember::collect_metrics(MetricSamples& samples) const {
   add_gauge("cluster_version", "The cluster version.", status.cluster_version);
   add_gauge("clock_skew_seconds", "This member's wall clock minus epoch time.",
             static_cast<double>(clock_.get_wall_time() - estimate_epoch_time()) / 1000);
-  add_gauge("is_time_unconfirmed", "1 while epoch time is unconfirmed.",
-            history_.get_state().metadata.find_value(kUnconfirmedTimeKey) != nullptr);
+  add_gauge("is_time_unconfirmed", "1 while epoch time is unconfirmed.", is_time_unconfirmed());
   add_gauge("log_bytes", "Size of the retained log.", raft_.get_log().get_bytes_after(0));
   add_gauge("unclosed_bytes", "Size of the log after the closed epoch.", status.unclosed_bytes);
   add_gauge("held_bytes", "Size of early and throttled batches.", status.held_bytes);

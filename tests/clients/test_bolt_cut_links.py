@@ -1,4 +1,4 @@
-"""A Bolt rollback in a stall, while some nodes are cut off only from the sequencers."""
+"""A Bolt rollback in a stall, while only some links are cut."""
 
 import contextlib
 import os
@@ -11,7 +11,7 @@ from pathlib import Path
 import pytest
 
 from clients.test_bolt_sessions import read_session_epochs
-from harness.client import wait_until
+from harness.client import Client, wait_until
 from harness.events import upsert_node
 from harness.namespace_cluster import NamespaceCluster, can_create_namespaces
 
@@ -35,6 +35,11 @@ def cut_sequencer_links(
     return cluster.filter_packets(nodes, rules)
 
 
+def list_tls_urls(gateways: list[dict]) -> list[str]:
+    addresses = [node["http"].split(":") for node in gateways]
+    return [f"bolt+ssc://{host}:{int(port) + 1}" for host, port in addresses]
+
+
 def kill_node(cluster: NamespaceCluster, node: dict) -> None:
     command = ["ip", "netns", "pids", f"{cluster.prefix}-{node['host']}"]
     for pid in subprocess.check_output(command).split():
@@ -44,8 +49,7 @@ def kill_node(cluster: NamespaceCluster, node: dict) -> None:
 
 def roll_back_and_read(cluster: NamespaceCluster, directory: Path, query: str) -> list[int]:
     """Returns the epoch of a bounded transaction on the first gateway, and `query`'s value."""
-    host, port = cluster.get_nodes("gateway")[0]["http"].split(":")
-    urls = [f"bolt+ssc://{host}:{int(port) + 1}"] * 2
+    urls = list_tls_urls(cluster.get_nodes("gateway")[:1]) * 2
     token = (directory / "config/clients/read.token").read_text().strip()
     return read_session_epochs(urls, "rollback", '{"max_staleness_ms": 0}', token, query)
 
@@ -86,3 +90,28 @@ def test_rollback_ends_beside_a_gateway_without_a_catalog(
         wait_until(lambda: client.get_status()["blocking_partition"] is not None, "stall")
         epoch, next_epoch = roll_back_and_read(cluster, tmp_path, "RETURN epochgraph.epoch()")
         assert next_epoch >= epoch > client.post_query("RETURN 1").body["epoch"]
+
+
+def test_rollback_binds_a_gateway_behind_a_cut_link(
+    cluster: NamespaceCluster, tmp_path: Path
+) -> None:
+    gateways = cluster.get_nodes("gateway")
+    clients = [cluster.create_client(index) for index in range(len(gateways))]
+    token = (tmp_path / "config/clients/read.token").read_text().strip()
+    first_host = gateways[0]["host"]
+    rules = f"""table ip cut {{
+        chain input {{ type filter hook input priority 0; ip saddr {first_host} drop; }}
+    }}"""
+
+    def is_stalled(client: Client) -> bool:
+        reply = client.post_query("RETURN 1", max_staleness_ms=0)
+        return reply.status == 200 and not reply.body["closed"]
+
+    with cluster.filter_packets([gateways[1]], rules):
+        for node in cluster.get_nodes("storage"):
+            kill_node(cluster, node)
+        wait_until(lambda: all(map(is_stalled, clients)), "stall on both gateways")
+        first_epoch, next_epoch = read_session_epochs(
+            list_tls_urls(gateways), "rollback", '{"max_staleness_ms": 0}', token
+        )
+    assert next_epoch >= first_epoch

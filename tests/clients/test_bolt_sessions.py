@@ -11,7 +11,8 @@ from harness.client import wait_until
 from harness.cluster import Cluster
 
 # A driver for each URL stands for one whose pool has a connection to each gateway. It prints the
-# epochs of a transaction that ends with the given statement, and of the next transaction.
+# epochs of a transaction that ends with the given statement, and of the next transaction. The
+# ending "abandon" leaves it open, and a process id kills that process.
 SCRIPT = """
 const neo4j = require("neo4j-driver");
 const [ending, metadata, token, nextQuery, ...urls] = process.argv.slice(1);
@@ -22,8 +23,10 @@ const printEpoch = async (runner, query = "RETURN epochgraph.epoch()") =>
   const session = first.session();
   const transaction = session.beginTransaction({ metadata: JSON.parse(metadata) });
   await printEpoch(transaction);
-  await (ending === "rollback" ? transaction.rollback() : transaction.run(ending).catch(() => {}));
-  await session.close();
+  if (Number(ending)) process.kill(Number(ending), "SIGKILL");
+  if (ending === "rollback") await transaction.rollback();
+  else if (ending !== "abandon") await transaction.run(ending).catch(() => {});
+  if (ending !== "abandon") await session.close();
   await printEpoch(second.session({ bookmarks: session.lastBookmarks() }), nextQuery || undefined);
   process.exit();
 })();
@@ -41,20 +44,37 @@ def read_session_epochs(
     return list(map(int, subprocess.check_output(command, cwd=DIRECTORY, timeout=60).split()))
 
 
-@pytest.mark.parametrize("down_count", [2, 3])
-def test_next_transaction_follows_an_uncommitted_unclosed_epoch(
-    start_cluster: Callable[..., Cluster], down_count: int
-) -> None:
+def start_stalled_cluster(start_cluster: Callable[..., Cluster], down_count: int) -> Cluster:
     cluster = start_cluster(partitions=1, storage_nodes=3, sequencers=1, gateways=2)
     storage_ids = [node["id"] for node in cluster.get_nodes("storage")]
     cluster.signal_nodes(storage_ids[:down_count], signal.SIGKILL)
     client = cluster.create_client()
     wait_until(lambda: client.get_status()["blocking_partition"] == 0, "stalled partition")
+    return cluster
+
+
+@pytest.mark.parametrize("down_count", [2, 3])
+def test_next_transaction_follows_an_uncommitted_unclosed_epoch(
+    start_cluster: Callable[..., Cluster], down_count: int
+) -> None:
+    cluster = start_stalled_cluster(start_cluster, down_count)
+    client = cluster.create_client()
     for ending in ("rollback", "RETURN 1 / 0"):
         first_epoch, next_epoch = read_session_epochs(
             list_urls(cluster), ending, '{"max_staleness_ms": 0}'
         )
         assert next_epoch >= first_epoch > client.post_query("RETURN 1").body["epoch"]
+
+
+def test_next_transaction_follows_the_epoch_of_a_crashed_gateway(
+    start_cluster: Callable[..., Cluster]
+) -> None:
+    cluster = start_stalled_cluster(start_cluster, down_count=2)
+    pid = cluster.get_nodes("gateway")[0]["pid"]
+    first_epoch, next_epoch = read_session_epochs(
+        list_urls(cluster), str(pid), '{"max_staleness_ms": 0}'
+    )
+    assert next_epoch >= first_epoch > cluster.create_client(1).post_query("RETURN 1").body["epoch"]
 
 
 def test_transactions_continue_without_most_sequencers(

@@ -35,25 +35,22 @@ def test_upsert_of_a_hidden_edge_starts_anew(
     assert client.fetch_rows("MATCH ()-[r]->() RETURN r.note", min_epoch=epoch) == [[None]]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="R11")
-def test_growth_of_a_gap_does_not_postpone_a_suppression(
+@expect_bug("R2")
+def test_wrong_clocks_after_a_reboot_of_all_sequencers_expire_no_edge(
     start_cluster: Callable[..., Cluster], tmp_path: Path
 ) -> None:
     cluster = start_cluster(partitions=1, replicas=1)
     client = cluster.create_client()
     client.put_schema(SCHEMA)
-    clocks = reboot_sequencers(cluster, tmp_path, 2 * HOUR_S)
-    cluster.wait_until_healthy()
-    client.append_events([{**delete_node(("A", 1)), "suppress_for": "PT1H"}])
-    clocks.set_offset("host", 4 * HOUR_S)
-
-    def read_time_ms() -> int:
-        return client.fetch_rows("RETURN timestamp()")[0][0]
-
-    wait_until(lambda: read_time_ms() > get_time_ms(3 * HOUR_S), "the second step")
-    confirmation = {"time": format_timestamp(get_time_ms(4 * HOUR_S))}
-    client.send_request("POST", "/v1/clock", confirmation).get_success_body()
-    assert client.append_events([upsert_node(("A", 1))])["suppressed_count"] == 0
+    expiry_ms = get_time_ms(30)
+    client.append_events([upsert_edge("E", ("A", 1), ("A", 2), at=expiry_ms - 1000 * HOUR_S)])
+    clocks = reboot_sequencers(cluster, tmp_path, 40)
+    client.append_events([{"op": "noop"}])
+    clocks.set_offset("host", 0)
+    epoch = client.append_events([{"op": "noop"}])["epoch"]
+    rows = client.fetch_rows("MATCH ()-[r]->() RETURN count(r)", min_epoch=epoch)
+    if rows == [[0]]:
+        raise BugIsPresent(f"the edge is gone {expiry_ms - get_time_ms()} ms before its expiry")
 
 
 @expect_bug("R11")
@@ -80,10 +77,10 @@ def test_gap_after_a_correction_does_not_postpone_a_suppression(
 
     clocks.set_offset("host", 0)
     wait_for_clock_offset(0, is_confirmed=True)
-    clocks.set_offset("host", 4 * HOUR_S)
-    wait_for_clock_offset(4 * HOUR_S, is_confirmed=False)
-    confirmation = {"time": format_timestamp(get_time_ms(4 * HOUR_S))}
+    clocks.set_offset("host", 2 * HOUR_S)
+    wait_for_clock_offset(2 * HOUR_S, is_confirmed=False)
+    confirmation = {"time": format_timestamp(get_time_ms(2 * HOUR_S))}
     client.send_request("POST", "/v1/clock", confirmation).get_success_body()
-    wait_for_clock_offset(4 * HOUR_S, is_confirmed=True)
+    wait_for_clock_offset(2 * HOUR_S, is_confirmed=True)
     if client.append_events([upsert_node(("A", 1))])["suppressed_count"] > 0:
-        raise BugIsPresent("a suppress_for of 1 hour is in effect after 4 hours")
+        raise BugIsPresent("a suppress_for of 1 hour is in effect after 2 hours")

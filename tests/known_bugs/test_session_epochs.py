@@ -2,20 +2,17 @@
 
 import contextlib
 import signal
+import time
 from pathlib import Path
 from typing import Callable
 
 import pytest
 
-from clients.test_bolt_sessions import read_session_epochs
-from harness.client import Client, wait_until
+from clients.test_bolt_cut_links import cut_sequencer_links, list_tls_urls, roll_back_and_read
+from clients.test_bolt_sessions import list_urls, read_session_epochs, start_stalled_cluster
+from harness.client import wait_until
 from harness.markers import BugIsPresent, expect_bug
 from harness.namespace_cluster import NamespaceCluster, can_create_namespaces
-
-
-def list_tls_urls(gateways: list[dict]) -> list[str]:
-    addresses = [node["http"].split(":") for node in gateways]
-    return [f"bolt+ssc://{host}:{int(port) + 1}" for host, port in addresses]
 
 
 @expect_bug("WRONG-11")
@@ -63,29 +60,27 @@ def test_transaction_after_a_rollback_on_a_disconnected_gateway(tmp_path: Path) 
 
 
 @pytest.mark.skipif(not can_create_namespaces(), reason="network namespaces need root")
-@expect_bug("WRONG-151")
-def test_transaction_after_a_rollback_with_a_cut_link_between_gateways(tmp_path: Path) -> None:
+@expect_bug("WRONG-10")
+def test_transaction_after_a_rollback_with_lagging_replicas(tmp_path: Path) -> None:
     with contextlib.ExitStack() as stack:
         cluster = NamespaceCluster(tmp_path, stack, {"worker_threads": 2})
-        gateways = cluster.get_nodes("gateway")
-        clients = [cluster.create_client(index) for index in range(len(gateways))]
-        token = (tmp_path / "config/clients/read.token").read_text().strip()
-        first_host = gateways[0]["host"]
-        rules = f"""table ip cut {{
-            chain input {{ type filter hook input priority 0; ip saddr {first_host} drop; }}
-        }}"""
-        stack.enter_context(cluster.filter_packets([gateways[1]], rules))
-        stack.enter_context(
-            cluster.disconnect_nodes([node["id"] for node in cluster.get_nodes("storage")])
-        )
+        client = cluster.create_client()
+        client.put_schema({"nodes": {"A": {"id": "int"}}})
+        with cut_sequencer_links(cluster, cluster.get_nodes("storage")):
+            wait_until(lambda: client.get_status()["blocking_partition"] is not None, "stall")
+            time.sleep(3)  # For the first second of their lag, the replicas may still catch up.
+            first_epoch, next_epoch = roll_back_and_read(
+                cluster, tmp_path, "RETURN epochgraph.epoch()"
+            )
+    if next_epoch < first_epoch:
+        raise BugIsPresent(f"epoch {next_epoch} was read after epoch {first_epoch}")
 
-        def is_stalled(client: Client) -> bool:
-            reply = client.post_query("RETURN 1", max_staleness_ms=0)
-            return reply.status == 200 and not reply.body["closed"]
 
-        wait_until(lambda: all(map(is_stalled, clients)), "stall on both gateways")
-        first_epoch, next_epoch = read_session_epochs(
-            list_tls_urls(gateways), "rollback", '{"max_staleness_ms": 0}', token
-        )
+@expect_bug("WRONG-10")
+def test_transaction_after_one_that_its_gateway_still_holds_open(start_cluster: Callable) -> None:
+    cluster = start_stalled_cluster(start_cluster, down_count=2)
+    first_epoch, next_epoch = read_session_epochs(
+        list_urls(cluster), "abandon", '{"max_staleness_ms": 0}'
+    )
     if next_epoch < first_epoch:
         raise BugIsPresent(f"epoch {next_epoch} was read after epoch {first_epoch}")

@@ -172,12 +172,14 @@ TEST_P(SuppressionTimeTest, ConfirmationShortensNoSuppressionFromAfterThePowerCu
   suppress_node(-10, "PT1H");
   suppress_node(-11, "PT1H");
   suppress_node(-12, "forever");
+  suppress_node(-15, "PT1H");
   cut_power(2h);
   for (const int id : {-11, -12, -13}) suppress_node(id, "PT60S");
-  suppress_node(-14, "PT2S");
+  for (const int id : {-15, -14}) suppress_node(id, "PT2S");
   EXPECT_TRUE(is_upsert_suppressed(-14));
   run_for(3s);
   EXPECT_FALSE(is_upsert_suppressed(-14));
+  EXPECT_TRUE(is_upsert_suppressed(-15));
 
   submit_command(ConfirmTime{get_true_time()});
   if (GetParam()) {
@@ -193,8 +195,9 @@ TEST_P(SuppressionTimeTest, ConfirmationShortensNoSuppressionFromAfterThePowerCu
   for (const int id : {-11, -12, -13}) EXPECT_TRUE(is_upsert_suppressed(id)) << id;
   run_for(20s);
   EXPECT_FALSE(is_upsert_suppressed(-13));
-  // The confirmation has postponed the later of each node's two deadlines.
-  for (const int id : {-11, -12}) EXPECT_TRUE(is_upsert_suppressed(id)) << id;
+  // Each node is suppressed until the later of its two deadlines.
+  EXPECT_FALSE(is_upsert_suppressed(-11));
+  EXPECT_TRUE(is_upsert_suppressed(-12));
 }
 
 TEST_P(SuppressionTimeTest, StepOfRunningClocksShortensNoLaterSuppression) {
@@ -216,16 +219,10 @@ TEST_P(SuppressionTimeTest, StepOfRunningClocksShortensNoLaterSuppression) {
 TEST_P(SuppressionTimeTest, AdoptionOfADowntimeShortensNoLaterSuppression) {
   suppress_node(-10, "PT1S");
   const Duration step = GetParam() ? 20s : 50s;
-  // Each member reboots during the step, and so adopts it later as its downtime.
-  for (const ServerId member : sequencers) {
-    simulator.get_server(member).cut_power();
-    simulator.get_server(member).conditions.wall_clock_offset = step;
-    ASSERT_TRUE(simulator.get_server(member).disk.remove_file("/data/sequencer/clock"));
-    cluster.restart_server(member);
-    run_for(5s);
-    set_clock_error(0s);
-  }
-  run_for(1s);
+  // The members reboot during a larger step, and so adopt this one later as their downtime.
+  cut_power(0s, 2min);
+  set_clock_error(0s);
+  run_for(5s);
   clock_error_ = step;
   set_clock_error(step);
   run_for(1s);
@@ -265,6 +262,35 @@ TEST_P(SuppressionTimeTest, GapThatDisappearsAndReturnsShortensNoSuppression) {
   EXPECT_TRUE(is_upsert_suppressed(-11));
 }
 
+TEST_P(SuppressionTimeTest, GrowthOfTheGapDoesNotPostponeASuppression) {
+  suppress_node(-10, "PT1S");
+  cut_power(GetParam() ? 2h : 7h);
+  suppress_node(-11, "PT1H");
+  cut_power(58min);
+  suppress_node(-12, "PT1H");
+  submit_command(ConfirmTime{get_true_time()});
+  run_for(100s);
+  EXPECT_TRUE(is_upsert_suppressed(-11));
+  run_for(25s);
+  EXPECT_FALSE(is_upsert_suppressed(-11));
+  EXPECT_TRUE(is_upsert_suppressed(-12));
+}
+
+TEST_P(SuppressionTimeTest, SecondDeleteInASmallerGapShortensNoSuppression) {
+  suppress_node(-10, "PT1S");
+  cut_power(2h);
+  suppress_node(-11, "PT10M");
+  set_clock_error(GetParam() ? -2h : -1h);
+  run_for(5s);
+  suppress_node(-11, "PT20M");
+  set_clock_error(0s);
+  run_for(5s);
+  submit_command(ConfirmTime{get_true_time()});
+  run_for(40s);
+  EXPECT_EQ(check_reads().time_offset_ms, 0);
+  EXPECT_TRUE(is_upsert_suppressed(-11));
+}
+
 INSTANTIATE_TEST_SUITE_P(Variants, SuppressionTimeTest, testing::Bool());
 
 TEST_F(UnconfirmedTimeTest, LongerGapFailsOnlyQueriesThatReadTheTime) {
@@ -289,6 +315,16 @@ TEST_F(UnconfirmedTimeTest, ClocksTwoHoursAheadAfterAPowerCutDestroyNoEdge) {
   EXPECT_EQ(fetch_integer(kCountQueries[1], label.epoch), std::ssize(edge_times));
   EXPECT_GT(label.epoch_time, wrong_label.epoch_time);
   check_results(wrong_label);
+}
+
+// Up to the correction, a power cut of two hours gives the cluster the same input.
+TEST_F(UnconfirmedTimeTest, UpsertAtTheTimeOfWrongClocksKeepsTheOtherProperties) {
+  cut_power(65s, 2h);
+  ingest_events(format_edge_time(1, -2h));
+  set_clock_error(0s);
+  run_for(1s);
+  const Epoch epoch = get_or_throw(run_query("RETURN 1", {.max_staleness = 2s})).label.epoch;
+  EXPECT_EQ(fetch_integer("MATCH ()-[e:E]->(:A {id: 1}) RETURN count(e.weight)", epoch), 1);
 }
 
 TEST_F(UnconfirmedTimeTest, CorrectionOfAStepOfTwoHoursConfirmsTheTime) {

@@ -86,7 +86,7 @@ class QueryCoordinator {
   ClusterView& view_;
   FreshnessMonitor& freshness_;
   const ReadDispatcher& dispatcher_;
-  const std::atomic<Epoch>& uncommitted_epoch_;
+  UncommittedEpoch& uncommitted_epoch_;
   QueryMetrics& metrics_;
   PlanCache plan_cache_;
   PlanCompiler compiler_{loop_, plan_cache_};

@@ -12,13 +12,12 @@ constexpr Duration kAnnouncementLifetime = 2s;
 
 GatewayDirectory::GatewayDirectory(const ServerContext& context, ClusterFollower& follower,
                                    const FreshnessMonitor& freshness,
-                                   std::atomic<Epoch>& uncommitted_epoch,
                                    absl::AnyInvocable<bool() const> is_ready)
     : context_(context),
       follower_(follower),
       view_(follower.get_view()),
       freshness_(freshness),
-      uncommitted_epoch_(uncommitted_epoch),
+      uncommitted_epoch_(follower.get_uncommitted_epoch()),
       is_ready_(std::move(is_ready)) {
   context.messenger.register_handler<ReadinessAnnouncement>(
       [this, &follower](ServerId sender, ReadinessAnnouncement announcement) {
@@ -27,7 +26,7 @@ GatewayDirectory::GatewayDirectory(const ServerContext& context, ClusterFollower
         peers_[sender] = {announcement.is_ready, context_.loop.get_time(), epoch};
         if (announcement.uncommitted_epoch.value) {
           has_received_epoch_ = true;
-          raise_uncommitted_epoch(epoch);
+          uncommitted_epoch_.raise_epoch(epoch);
         }
         follower.record_closed_epoch(announcement.closed_epoch);
         if (announcement.needs_reply) send_announcement(sender, is_ready_(), false);
@@ -41,18 +40,15 @@ GatewayDirectory::GatewayDirectory(const ServerContext& context, ClusterFollower
 }
 
 void GatewayDirectory::announce_uncommitted_epoch(Epoch epoch, Task callback) {
-  raise_uncommitted_epoch(epoch);
+  uncommitted_epoch_.raise_epoch(epoch);
+  uncommitted_epoch_.is_tracked = true;
   if (!can_announce_uncommitted_epoch()) return callback();
   for (const auto& [id, peer] : peers_) {
     if (peer.known_epoch < epoch) send_announcement(id, is_ready_(), true);
   }
-  waiters_.push_back(
-      {epoch, context_.loop.get_time() + kAnnouncementLifetime, std::move(callback)});
+  waiters_.push_back({epoch, context_.loop.get_time(), std::move(callback)});
+  view_.request_probe();
   complete_waiters();
-}
-
-void GatewayDirectory::raise_uncommitted_epoch(Epoch epoch) {
-  uncommitted_epoch_ = std::max(uncommitted_epoch_.load(), epoch);
 }
 
 bool GatewayDirectory::can_announce_uncommitted_epoch() const {
@@ -61,12 +57,15 @@ bool GatewayDirectory::can_announce_uncommitted_epoch() const {
 
 void GatewayDirectory::complete_waiters() {
   if (waiters_.empty()) return;
-  Epoch confirmed_epoch = uncommitted_epoch_;
+  Epoch confirmed_epoch = uncommitted_epoch_.epoch;
   for (const auto& [id, is_ready] : list_running_peers())
     confirmed_epoch = std::min(confirmed_epoch, peers_.at(id).known_epoch);
   const MonotonicTime now = context_.loop.get_time();
   for (Waiter& waiter : std::exchange(waiters_, {})) {
-    const bool is_complete = waiter.epoch <= confirmed_epoch || now >= waiter.deadline;
+    const bool awaits_leader =
+        view_.is_leader_responsive() && !view_.is_synchronized_since(waiter.start_time);
+    const bool is_complete = (waiter.epoch <= confirmed_epoch && !awaits_leader) ||
+                             now >= waiter.start_time + kAnnouncementLifetime;
     is_complete ? waiter.callback() : waiters_.push_back(std::move(waiter));
   }
 }
@@ -74,7 +73,7 @@ void GatewayDirectory::complete_waiters() {
 void GatewayDirectory::send_announcement(ServerId peer, bool is_ready, bool needs_reply) const {
   ReadinessAnnouncement announcement{is_ready, needs_reply,
                                      view_.get_timeline().get_closed_epoch()};
-  if (const Epoch epoch = uncommitted_epoch_;
+  if (const Epoch epoch = uncommitted_epoch_.epoch;
       epoch > announcement.closed_epoch && can_announce_uncommitted_epoch()) {
     announcement.uncommitted_epoch.value = epoch;
   }

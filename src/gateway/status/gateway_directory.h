@@ -3,7 +3,6 @@
 // Threads: the event loop's.
 #pragma once
 
-#include <atomic>
 #include <map>
 #include <vector>
 
@@ -27,12 +26,11 @@ struct ReadinessAnnouncement {
 class GatewayDirectory {
  public:
   GatewayDirectory(const ServerContext& context, ClusterFollower& follower,
-                   const FreshnessMonitor& freshness, std::atomic<Epoch>& uncommitted_epoch,
-                   absl::AnyInvocable<bool() const> is_ready);
+                   const FreshnessMonitor& freshness, absl::AnyInvocable<bool() const> is_ready);
 
-  // Raises `uncommitted_epoch`, the newest unclosed epoch that a Bolt client has read without
-  // getting a bookmark, on all gateways. Calls `callback` once every running one has confirmed it,
-  // or after 2 s, since a gateway that is heard may not hear this one.
+  // Raises the UncommittedEpoch of all gateways. Calls `callback` once every running one and a
+  // responsive leader have confirmed it, or after 2 s, since a gateway that is heard may not hear
+  // this one. The leader informs the gateways that this one cannot reach.
   void announce_uncommitted_epoch(Epoch epoch, Task callback);
 
   BoltRoutes list_bolt_routes() const;
@@ -48,22 +46,21 @@ class GatewayDirectory {
   };
   struct Waiter {
     Epoch epoch;
-    MonotonicTime deadline;
+    MonotonicTime start_time;
     Task callback;
   };
 
   void announce_if_due();
   void send_announcement(ServerId peer, bool is_ready, bool needs_reply) const;
-  void raise_uncommitted_epoch(Epoch epoch);
   bool can_announce_uncommitted_epoch() const;
   void complete_waiters();
   ReadinessMap list_running_peers() const;
 
   const ServerContext& context_;
   const ClusterFollower& follower_;
-  const ClusterView& view_;
+  ClusterView& view_;
   const FreshnessMonitor& freshness_;
-  std::atomic<Epoch>& uncommitted_epoch_;
+  UncommittedEpoch& uncommitted_epoch_;
   absl::AnyInvocable<bool() const> is_ready_;
   std::vector<Waiter> waiters_;
   std::map<ServerId, Peer> peers_;

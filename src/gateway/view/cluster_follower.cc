@@ -55,12 +55,22 @@ void ClusterFollower::request_probe() {
   if (std::ranges::all_of(pending_probes_, &Probe::is_periodic)) send_probe();
 }
 
+FreshnessProbe ClusterFollower::make_probe(bool is_periodic) const {
+  FreshnessProbe probe{next_probe_id_};
+  if (is_periodic) probe.is_periodic.value = true;
+  if (uncommitted_epoch_.is_tracked && get_cluster_version() >= kFifthClusterVersion) {
+    probe.is_periodic.value = is_periodic;
+    probe.uncommitted_epoch.value = uncommitted_epoch_.epoch;
+  }
+  return probe;
+}
+
 void ClusterFollower::send_probe(bool is_periodic) {
   is_probe_requested_ = false;
   if (pending_probes_.size() == kMaxPendingProbes) pending_probes_.pop_front();
   const MonotonicTime now = context_.loop.get_time();
-  FreshnessProbe probe{++next_probe_id_};
-  if (is_periodic) probe.is_periodic.value = true;
+  ++next_probe_id_;
+  const FreshnessProbe probe = make_probe(is_periodic);
   pending_probes_.push_back({probe.probe_id, now, is_periodic});
   send_relayed_probes(probe, now);
   const Duration silence = now - pending_probes_.front().send_time;
@@ -98,6 +108,10 @@ void ClusterFollower::handle_probe_reply(ServerId sender, const FreshnessReply& 
   probed_durable_epoch_ = std::max(probed_durable_epoch_, reply.closed_epoch);
   probed_closed_epoch_ =
       std::max(probed_closed_epoch_, reply.recorded_closed_epoch.value.value_or(Epoch()));
+  if (const std::optional<Epoch>& epoch = reply.uncommitted_epoch.value) {
+    uncommitted_epoch_.raise_epoch(*epoch);
+    uncommitted_epoch_.is_tracked = true;
+  }
   if (!reply.committed_epoch) return handle_leader_refusal(sender, reply.hint);
   if (reply.hint.term >= leader_term_) update_route(sender, reply);
 
@@ -224,7 +238,7 @@ void ClusterFollower::probe_sequencers(const Topology& topology) {
   set_peer_addresses(context_.messenger.get_network(), topology);
   send_probe();
   for (const ServerId member : topology.get_sequencers()) {
-    context_.messenger.send_message(member, FreshnessProbe{next_probe_id_});
+    context_.messenger.send_message(member, make_probe(/*is_periodic=*/false));
   }
 }
 

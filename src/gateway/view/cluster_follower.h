@@ -10,6 +10,7 @@
 #include "gateway/view/cluster_view.h"
 #include "gateway/view/epoch_timeline.h"
 #include "gateway/view/relay_selector.h"
+#include "gateway/view/uncommitted_epoch.h"
 #include "rpc/relay_messages.h"
 
 namespace epochgraph {
@@ -25,6 +26,8 @@ class ClusterFollower {
   // The main loop's view, which never has an update pending.
   ClusterView& get_view() { return view_; }
   const ClusterView& get_view() const { return view_; }
+
+  UncommittedEpoch& get_uncommitted_epoch() { return uncommitted_epoch_; }
 
   const EpochTimeline& get_timeline() const { return timeline_; }
   const Topology& get_topology() const { return timeline_.get_newest_catalog()->topology; }
@@ -74,6 +77,7 @@ class ClusterFollower {
   }
   void run_tick();
   void request_probe();
+  FreshnessProbe make_probe(bool is_periodic) const;
   void send_probe(bool is_periodic = false);
   void send_relayed_probes(const FreshnessProbe& probe, MonotonicTime now);
   void adopt_newest_catalog();
@@ -106,6 +110,7 @@ class ClusterFollower {
   // Both may be newer than the timeline.
   Epoch probed_durable_epoch_;
   Epoch probed_closed_epoch_;
+  UncommittedEpoch uncommitted_epoch_;
 
   std::uint64_t next_probe_id_;
   std::deque<Probe> pending_probes_;  // Ascending.

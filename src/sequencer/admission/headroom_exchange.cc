@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "base/trailing_field.h"
 #include "rpc/gateway_headroom.h"
 #include "rpc/message_types.h"
 #include "sequencer/sequencer_disk.h"
@@ -12,6 +13,7 @@ namespace {
 struct MemberHeadroom {
   static constexpr MessageType kType = MessageType::kMemberHeadroom;
   HeadroomReport report;
+  TrailingField<LocationVote> location_vote;  // From kFifthClusterVersion on, unless it is empty.
 };
 
 // An entry is in the log's cache and in the output buffers.
@@ -54,6 +56,8 @@ HeadroomExchange::HeadroomExchange(const ServerContext& context, const EpochHist
   context_.messenger.register_handler<MemberHeadroom>(
       [this](ServerId member, const MemberHeadroom& headroom) {
         progress_.record_member_headroom(member, headroom.report, context_.loop.get_time());
+        location_votes_.record_vote(member, headroom.location_vote.value.value_or(LocationVote()),
+                                    context_.loop.get_time());
       });
   context_.messenger.register_handler<GatewayHeadroom>(
       [this](ServerId gateway, const GatewayHeadroom& headroom) {
@@ -91,6 +95,15 @@ void HeadroomExchange::update_disk_claims() {
   disk_.set_neighbor_bytes(neighbors.claimed_bytes);
 }
 
+void HeadroomExchange::update_own_vote() {
+  const Catalog& catalog = history_.get_catalog();
+  if (catalog.version != own_vote_version_ && catalog.cluster_version >= kFifthClusterVersion) {
+    own_vote_version_ = catalog.version;
+    own_vote_ = make_location_vote(catalog.topology, context_.initial_catalog->topology);
+  }
+  location_votes_.record_vote(context_.server_id, own_vote_, context_.loop.get_time());
+}
+
 void HeadroomExchange::publish_sample(const MemoryUsage& usage, Epoch epoch) {
   const Topology& topology = history_.get_catalog().topology;
   update_disk_claims();
@@ -100,6 +113,8 @@ void HeadroomExchange::publish_sample(const MemoryUsage& usage, Epoch epoch) {
        epoch}};
   subtract_snapshot_buffers(history_.get_state().stream_bytes, headroom.report.resources.memory);
   progress_.record_member_headroom(context_.server_id, headroom.report, context_.loop.get_time());
+  update_own_vote();
+  if (!own_vote_.locations.empty()) headroom.location_vote.value = own_vote_;
   stream_states_.set_held_bytes(history_.get_state().stream_bytes);
   for (const ServerId member : topology.get_sequencers()) {
     if (member != context_.server_id) context_.messenger.send_message(member, headroom);

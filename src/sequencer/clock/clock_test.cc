@@ -53,15 +53,13 @@ class ClockTest : public testing::Test {
         cluster.simulator.get_server(id).disk, kClockPath, {"EGSEQCLK"},
         encode_to_string(format::StoredClockFile{"earlier", 0, get_true_time()})));
   }
-  // Afterwards a member adopts a step of up to `step`, which may be the downtime of its reboot.
-  void reboot_members_during_step(Duration step) {
-    for (const ServerId id : kMembers) {
-      cluster.simulator.get_server(id).conditions.wall_clock_offset = step;
-      write_clock_file_of_earlier_boot(id);
-      restart_sequencers(std::array{id});
-      set_offset(0s);
-    }
-    cluster.run_for(1s);
+  // Afterwards a member adopts a step of up to 2 minutes, which may be the downtime of the reboot.
+  void reboot_members_during_step() {
+    set_offset(2min);
+    for (const ServerId id : kMembers) write_clock_file_of_earlier_boot(id);
+    restart_sequencers();
+    set_offset(0s);
+    cluster.run_for(3s);
   }
   bool is_time_unconfirmed() {
     return testing::Value(cluster.fetch_status().clock_problems,
@@ -141,7 +139,7 @@ TEST_F(ClockTest, LeaderChangeDoesNotRestartTheDelayOfAStep) {
 }
 
 TEST_F(ClockTest, SmallStepAtARebootIsAdoptedAndSurvivesRestart) {
-  reboot_members_during_step(55s);
+  reboot_members_during_step();
   set_offset(55s);
   cluster.run_for(29s);
   expect_epoch_time(0s);
@@ -150,6 +148,20 @@ TEST_F(ClockTest, SmallStepAtARebootIsAdoptedAndSurvivesRestart) {
   restart_sequencers();
   expect_epoch_time(55s);
   EXPECT_FALSE(is_time_unconfirmed());
+}
+
+TEST_F(ClockTest, SmallStepAtSuccessiveRebootsNeedsConfirmation) {
+  for (const ServerId id : kMembers) {
+    cluster.simulator.get_server(id).conditions.wall_clock_offset = 5min;
+    write_clock_file_of_earlier_boot(id);
+    restart_sequencers(std::array{id});
+    cluster.run_for(40s);
+    expect_epoch_time(0s);
+  }
+  EXPECT_TRUE(is_time_unconfirmed());
+  set_offset(0s);
+  cluster.run_for(1s);
+  EXPECT_THAT(cluster.fetch_status().clock_problems, IsEmpty());
 }
 
 TEST_F(ClockTest, PersistentLargeStepIsUnconfirmedUntilTheClocksReturn) {
@@ -169,7 +181,7 @@ TEST_F(ClockTest, PersistentLargeStepIsUnconfirmedUntilTheClocksReturn) {
 }
 
 TEST_F(ClockTest, StoppedMemberDoesNotVoteForItsStep) {
-  reboot_members_during_step(55s);
+  reboot_members_during_step();
   const ServerId leader = cluster.wait_for_leader();
   const ServerId follower(leader.value % 3 + 1);
   cluster.simulator.get_server(follower).conditions.wall_clock_offset = 55s;
@@ -182,7 +194,7 @@ TEST_F(ClockTest, StoppedMemberDoesNotVoteForItsStep) {
 
 TEST_F(ClockTest, MemberWithACorrectedClockDoesNotVoteForItsFormerStep) {
   for (const bool is_restarted : {true, false}) {
-    reboot_members_during_step(55s);
+    reboot_members_during_step();
     const ServerId leader = cluster.wait_for_leader();
     SimulatedServer& follower = cluster.simulator.get_server(ServerId(leader.value % 3 + 1));
     follower.conditions.wall_clock_offset = 55s;
@@ -256,7 +268,7 @@ TEST_F(ClockTest, ClockThatWasWrongBeforeTheRestartChangesNothing) {
 
 // A leader whose monotonic clock stood still for 55 s sees the same readings.
 TEST_F(ClockTest, StoppedMemberDoesNotDoubleTheVoteOfALateLeader) {
-  reboot_members_during_step(55s);
+  reboot_members_during_step();
   const ServerId leader = cluster.wait_for_leader();
   const ServerId follower(leader.value % 3 + 1);
   cluster.cut_power(ServerId(follower.value % 3 + 1));

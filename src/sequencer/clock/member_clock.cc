@@ -61,12 +61,12 @@ void MemberClock::update_offset(TimestampMs epoch_time, bool is_time_unconfirmed
   context_.loop.run_on_worker(WorkerQueue::kBulk, prepare_write(), [this] { is_writing_ = false; });
 }
 
-void MemberClock::join_group(TimestampMs epoch_time) {
+void MemberClock::join_group(TimestampMs epoch_time, bool is_time_unconfirmed) {
   if (std::exchange(is_verified_, true)) return;
   const TimestampMs wall_time = get_wall_time();
   const TimestampMs time =
       std::abs(wall_time - epoch_time) > kClockToleranceMs ? epoch_time : wall_time;
-  filter_ = ClockFilter(time - get_uptime_ms(), wall_time - time);
+  filter_ = ClockFilter(time - get_uptime_ms(), is_time_unconfirmed ? wall_time - time : 0);
 }
 
 TimestampMs MemberClock::get_filtered_time() const {

@@ -21,8 +21,9 @@ class MemberClock {
   // Call it often, with the values of the last committed epoch.
   void update_offset(TimestampMs epoch_time, bool is_time_unconfirmed, const Schema& schema);
   // Call it on joining the group. An unverified clock takes `epoch_time`, and treats the
-  // difference to the wall clock as a step.
-  void join_group(TimestampMs epoch_time);
+  // difference to the wall clock as a step. That step may be a downtime only if
+  // `is_time_unconfirmed`; otherwise the other members have measured the time.
+  void join_group(TimestampMs epoch_time, bool is_time_unconfirmed);
 
   // kMinTimestampMs while the clock is unverified.
   TimestampMs get_filtered_time() const;

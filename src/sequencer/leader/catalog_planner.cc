@@ -92,7 +92,10 @@ void CatalogPlanner::plan_periodic_changes(MonotonicTime now) {
     tail_.add_metadata(
         plan_drained_votes(*tail_.catalog, raft.get_log().get_voters(), tail_.metadata));
   }
-  if (auto topology = adopt_locations(*tail_.catalog, context.initial_catalog->topology)) {
+  if (auto topology = tail_.catalog->cluster_version >= kFifthClusterVersion
+                          ? location_votes.adopt_locations(tail_.catalog->topology,
+                                                           raft.get_log().get_voters(), now)
+                          : adopt_locations(*tail_.catalog, context.initial_catalog->topology)) {
     tail_.edit_catalog().topology = std::move(*topology);
     return;
   }

@@ -31,6 +31,7 @@ class Leader : private LeaderDependencies {
   void handle_probe(const GatewayRoute& route, const FreshnessProbe& probe) {
     probes_.add_probe(route, probe);
   }
+  void handle_connection_loss(ServerId peer) { probes_.handle_connection_loss(peer); }
   void handle_statistics(ServerId server, const ReplicaStatistics& statistics);
   void handle_copy_origins(ServerId server, const CopyOrigins& copies) {
     for (const CopyOrigin& origin : copies.origins) digests_.record_copy_origin(server, origin);

@@ -5,6 +5,7 @@
 #include "rpc/server_context.h"
 #include "sequencer/feed/progress_table.h"
 #include "sequencer/log/epoch_history.h"
+#include "sequencer/membership/location_votes.h"
 #include "sequencer/membership/peer_exchange.h"
 #include "sequencer/metrics.h"
 #include "sequencer/settings.h"
@@ -18,6 +19,7 @@ struct LeaderDependencies {
   const EpochHistory& history;
   const ProgressTable& progress;
   const PeerExchange& peers;
+  const LocationVotes& location_votes;
   SequencerCounters& counters;
 
   bool is_member_caught_up(ServerId member) const {

@@ -14,6 +14,7 @@ constexpr std::size_t kMaxWaitingCount = 4096;
 
 void ProbeQueue::add_probe(const GatewayRoute& route, const FreshnessProbe& probe) {
   if (probes_.size() >= kMaxWaitingCount) probes_.pop_front();
+  uncommitted_epoch_.record_probe(route.gateway, probe, context.loop.get_time());
   raft::LogIndex index = std::max(raft.get_commit_index(), min_index_);
   for (const SealedEpoch& epoch : tail_.sealed) {
     if (context.loop.get_time() - epoch.seal_time < kMaxUnconfirmedSealAge) break;
@@ -39,8 +40,11 @@ void ProbeQueue::answer_probes(const LeaderHint& hint) {
         history.get_record(std::max(probe.index, history.get_first_index())).position.epoch;
     FreshnessReply reply{probe.origin.request_id, committed_epoch, progress.get_closed_epoch(),
                          hint};
-    if (history.get_catalog().cluster_version >= kFifthClusterVersion)
+    if (history.get_catalog().cluster_version >= kFifthClusterVersion) {
       reply.recorded_closed_epoch.value = history.get_state().closed_epoch;
+      reply.uncommitted_epoch.value = uncommitted_epoch_.compute_epoch(
+          history.get_last_epoch(), context.loop.get_iteration_time());
+    }
     send_to_gateway(context.messenger, probe.origin.route, reply);
   }
 }

@@ -6,6 +6,7 @@
 
 #include "sequencer/leader/leader_dependencies.h"
 #include "sequencer/leader/log_tail.h"
+#include "sequencer/leader/uncommitted_epoch_tracker.h"
 
 namespace epochgraph {
 
@@ -17,6 +18,9 @@ class ProbeQueue : private LeaderDependencies {
       : LeaderDependencies(dependencies), tail_(tail), min_index_(first_index) {}
 
   void add_probe(const GatewayRoute& route, const FreshnessProbe& probe);
+  void handle_connection_loss(ServerId peer) {
+    uncommitted_epoch_.record_connection_loss(peer, history.get_last_epoch());
+  }
   // No waiting or later probe is answered with an entry before `index`.
   void raise_min_index(raft::LogIndex index);
   void answer_probes(const LeaderHint& hint);
@@ -33,6 +37,7 @@ class ProbeQueue : private LeaderDependencies {
   const LogTail& tail_;
   raft::LogIndex min_index_;
   std::deque<WaitingProbe> probes_;
+  UncommittedEpochTracker uncommitted_epoch_;
 };
 
 }  // namespace epochgraph

@@ -127,6 +127,39 @@ TEST(FreshnessTest, OnlyLeaderWithQuorumConfirmsProbe) {
   EXPECT_EQ(gateway.probe_replies.at(2).committed_epoch, std::nullopt);
 }
 
+class UncommittedEpochProbeTest : public testing::Test {
+ protected:
+  std::optional<Epoch> exchange_epoch(std::size_t gateway_index, std::optional<Epoch> epoch) {
+    FakeGateway& gateway = *cluster.gateways.at(gateway_index);
+    gateway.send_message(cluster.wait_for_leader(), FreshnessProbe{++probe_id, {false}, {epoch}});
+    cluster.run_for(100ms);
+    return gateway.probe_replies.at(probe_id).uncommitted_epoch.value;
+  }
+
+  TestCluster cluster;
+  std::uint64_t probe_id = 0;
+};
+
+TEST_F(UncommittedEpochProbeTest, ReachesOtherGatewaysAlsoAfterAnElection) {
+  EXPECT_EQ(exchange_epoch(0, std::nullopt), std::nullopt);
+  const Epoch epoch = cluster.submit_events(1, 1).epoch;
+  EXPECT_EQ(exchange_epoch(1, epoch), epoch);
+  EXPECT_EQ(exchange_epoch(0, std::nullopt), epoch);
+  cluster.cut_power(cluster.wait_for_leader());
+  EXPECT_GE(exchange_epoch(0, Epoch()), epoch);
+}
+
+TEST_F(UncommittedEpochProbeTest, SilentGatewayRaisesItOnce) {
+  cluster.wait_for_leader();
+  exchange_epoch(1, Epoch());
+  const Epoch epoch = cluster.submit_events(1, 1).epoch;
+  EXPECT_LT(exchange_epoch(0, Epoch()), epoch);
+  for (int count = 0; count < 10; ++count) exchange_epoch(0, Epoch());
+  const std::optional<Epoch> raised_epoch = exchange_epoch(0, Epoch());
+  EXPECT_GE(raised_epoch, epoch);
+  for (int count = 0; count < 20; ++count) EXPECT_EQ(exchange_epoch(0, Epoch()), raised_epoch);
+}
+
 TEST(HorizonTest, FollowsClosedEpochAndNotTheClock) {
   TestCluster cluster({}, kShortRetention);
   cluster.wait_for_leader();

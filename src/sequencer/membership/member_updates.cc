@@ -29,23 +29,34 @@ std::vector<MetadataUpdate> plan_drained_votes(const Catalog& catalog,
   return updates;
 }
 
+void set_location(const Topology& logged, const ServerLocation& location,
+                  std::optional<Topology>& changed) {
+  const ServerDescriptor* server = (changed ? *changed : logged).find_server(location.server);
+  if (server == nullptr ||
+      (server->failure_domain == location.failure_domain && server->site == location.site)) {
+    return;
+  }
+  if (!changed) changed = logged;
+  ServerDescriptor& target =
+      *std::ranges::find(changed->servers, location.server, &ServerDescriptor::id);
+  const auto set_field = [&](std::string& field, const std::string& value, std::string_view name) {
+    if (field == value) return;
+    spdlog::warn("the configuration moves {} from the {} {} to {}", target.name, name,
+                 quote_text(field), quote_text(value));
+    field = value;
+  };
+  set_field(target.failure_domain, location.failure_domain, "failure domain");
+  set_field(target.site, location.site, "site");
+}
+
 std::optional<Topology> adopt_locations(const Catalog& catalog, const Topology& configured) {
   const Topology& logged = catalog.topology;
   std::optional<Topology> changed;
-  for (std::size_t index = 0; index < logged.servers.size(); ++index) {
-    const ServerDescriptor& server = logged.servers[index];
-    const ServerDescriptor* listed = configured.find_server(server.id);
-    if (listed == nullptr) continue;
-    const auto adopt_field = [&](std::string ServerDescriptor::* field, std::string_view name) {
-      if (listed->*field == server.*field) return;
-      spdlog::warn("the configuration moves {} from the {} {} to {}", server.name, name,
-                   quote_text(server.*field), quote_text(listed->*field));
-      if (!changed) changed = logged;
-      changed->servers[index].*field = listed->*field;
-    };
-    adopt_field(&ServerDescriptor::failure_domain, "failure domain");
-    if (catalog.cluster_version >= kFourthClusterVersion)
-      adopt_field(&ServerDescriptor::site, "site");
+  LocationVote vote = make_location_vote(logged, configured);
+  for (ServerLocation& location : vote.locations) {
+    if (catalog.cluster_version < kFourthClusterVersion)
+      location.site = logged.find_server(location.server)->site;
+    set_location(logged, location, changed);
   }
   return changed;
 }

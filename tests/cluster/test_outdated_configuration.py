@@ -4,13 +4,10 @@ import signal
 import time
 from typing import Callable
 
-import pytest
-
 from harness.client import wait_until
 from harness.cluster import Cluster, is_process_running
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="R40")
 def test_edited_failure_domain_survives_an_outdated_leader(
     start_cluster: Callable[..., Cluster],
 ) -> None:
