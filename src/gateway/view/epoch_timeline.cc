@@ -27,7 +27,7 @@ bool EpochTimeline::apply_update(FeedUpdate update, MonotonicTime now) {
   if (!has_history() || update.previous_epoch > get_newest_epoch()) return false;
   for (EpochSummary& summary : update.epochs) {
     if (summary.epoch <= get_newest_epoch()) continue;
-    unrecorded_commands_.record_epoch(*newest_catalog_, summary);
+    if (newest_catalog_) unrecorded_commands_.record_epoch(*newest_catalog_, summary);
     append_epoch(summary, now);
   }
   advance_durable_epoch(update.closed_epoch);
