@@ -25,6 +25,7 @@ void update_average(double& average, double part, double total) {
 
 void LongPollPolicy::record_sample(const SchedulingSample& sample, double random_fraction) {
   update_average(late_share_, sample.late_wake_up_count, sample.wake_up_count);
+  are_cpus_contended_ = sample.spare_cpu_count < kMinSpareCpuCount / 2;
   if (!is_polling_) {
     time_to_retry_ = std::max(time_to_retry_ - kInterval, Duration());
     is_polling_ = time_to_retry_ == Duration() && late_share_ >= kStartLateShare &&

@@ -26,6 +26,8 @@ class LongPollPolicy {
   static constexpr Duration kLateWakeUpDelay = 500us;
 
   bool should_poll() const { return is_polling_; }
+  // True while so few CPUs are spare that even frequent wake-ups delay other threads.
+  bool are_cpus_contended() const { return are_cpus_contended_; }
   // Called every kInterval while a loop is loaded. `random_fraction` is uniform in [0, 1).
   void record_sample(const SchedulingSample& sample, double random_fraction);
 
@@ -33,6 +35,7 @@ class LongPollPolicy {
   static constexpr Duration kMinRetryDelay = 500ms;
 
   bool is_polling_ = false;
+  bool are_cpus_contended_ = false;
   // Moving averages.
   double late_share_ = 0;
   double stolen_share_ = 0;

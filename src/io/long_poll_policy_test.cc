@@ -46,6 +46,10 @@ TEST_F(LongPollPolicyTest, PollsOnlyWhileWakeUpsAreLate) {
 TEST_F(LongPollPolicyTest, NeverStartsWithoutSpareCpus) {
   spare_cpu_count_ = 0.9;
   EXPECT_EQ(run_for(60s), 0);
+  EXPECT_FALSE(policy_.are_cpus_contended());
+  spare_cpu_count_ = 0.1;
+  EXPECT_EQ(run_for(1s), 0);
+  EXPECT_TRUE(policy_.are_cpus_contended());
 }
 
 TEST_F(LongPollPolicyTest, RarelyRetriesIfPollingTakesTheLastSpareCpu) {

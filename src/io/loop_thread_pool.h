@@ -1,10 +1,10 @@
 // Runs event loops on a few more threads than there are loops. While a loop is loaded, the standby
-// threads check it every millisecond. If it has work but its thread does not return from waiting,
-// a standby takes over the whole loop, with its connections and timers, and the stalled thread
-// becomes a standby. So a loop runs on one thread at a time, but its tasks must keep nothing in
-// thread-local variables for later tasks. The standbys also measure how late threads wake up, for
-// LongPollPolicy. See journal/design/loop-takeover.md.
-// Threads: any. Ownership: the loops outlive the pool.
+// threads check it every millisecond, or rarely if no CPU is spare. If it has work but its thread
+// does not return from waiting, a standby takes over the whole loop, with its connections and
+// timers, and the stalled thread becomes a standby. So a loop runs on one thread at a time, but its
+// tasks must keep nothing in thread-local variables for later tasks. The standbys also measure how
+// late threads wake up, for LongPollPolicy. See journal/design/loop-takeover.md. Threads: any.
+// Ownership: the loops outlive the pool.
 #pragma once
 
 #include <atomic>
@@ -65,6 +65,7 @@ class LoopThreadPool {
   std::atomic<std::uint64_t> takeover_count_ = 0;
   std::atomic<std::uint64_t> wake_up_count_ = 0;
   std::atomic<std::uint64_t> late_wake_up_count_ = 0;
+  std::atomic<bool> are_cpus_contended_ = false;
 
   std::mutex mutex_;
   std::condition_variable load_changed_;
