@@ -84,6 +84,7 @@ Status AccessControl::load_tokens(std::string_view file_contents) {
   const std::lock_guard lock(mutex_);
   grants_ = std::move(grants);
   is_enabled_ = true;
+  ++token_file_version_;
   return status;
 }
 
@@ -105,6 +106,17 @@ Status AccessControl::authorize_token(std::string_view token, AccessRole require
   if (!is_known) return make_error(ErrorCode::kUnauthenticated, "the token is not valid");
   return make_error(ErrorCode::kForbidden, "this operation requires a token with the role {}",
                     get_role_name(required_role));
+}
+
+Status AccessControl::authorize_token(std::string_view token, AccessRole required_role,
+                                      CachedAuthorization& cache) const {
+  // Read first, so that a concurrent load_tokens invalidates the entry.
+  const std::uint64_t version = token_file_version_;
+  if (cache.token_file_version == version && cache.role == required_role && cache.token == token)
+    return {};
+  RETURN_IF_ERROR(authorize_token(token, required_role));
+  cache = {std::string(token), required_role, version};
+  return {};
 }
 
 std::optional<AccessRole> parse_access_role(std::string_view name) {

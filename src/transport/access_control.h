@@ -19,6 +19,13 @@ namespace epochgraph {
 // operations that every valid token may use, such as reading the schema or the status.
 enum class AccessRole : std::uint8_t { kAny, kRead, kIngest, kAdmin };
 
+// A connection's last successful authorization, which holds until the tokens are replaced.
+struct CachedAuthorization {
+  std::string token;
+  AccessRole role = AccessRole::kAny;
+  std::uint64_t token_file_version = 0;  // 0 if there is none.
+};
+
 class AccessControl {
  public:
   // Whether tokens are checked. False by default, for a server on loopback.
@@ -32,6 +39,10 @@ class AccessControl {
   // Fails with kUnauthenticated or kForbidden. An empty `token` is a missing one. Call it for
   // each request, so that a revoked token stops working on open connections too.
   Status authorize_token(std::string_view token, AccessRole required_role) const;
+  // Likewise, but needs no digest and no lock if `cache` holds the same arguments. Each connection
+  // has its own, so the comparison's timing reveals only the token that its client has sent.
+  Status authorize_token(std::string_view token, AccessRole required_role,
+                         CachedAuthorization& cache) const;
 
  private:
   using TokenDigest = std::array<unsigned char, 32>;
@@ -43,6 +54,7 @@ class AccessControl {
   static Result<Grant> parse_grant(const std::vector<std::string>& words);
 
   std::atomic<bool> is_enabled_ = false;
+  std::atomic<std::uint64_t> token_file_version_ = 1;
   mutable std::shared_mutex mutex_;
   std::vector<Grant> grants_;  // Guarded by mutex_.
 };

@@ -28,6 +28,21 @@ TEST(AccessControlTest, GrantsEachRoleItsOperationsOnly) {
   }
 }
 
+TEST(AccessControlTest, CachedAuthorizationCoversOneTokenAndRoleUntilARevocation) {
+  AccessControl access;
+  CachedAuthorization cache;
+  EXPECT_TRUE(access.authorize_token("", AccessRole::kAny, cache));
+  ASSERT_TRUE(access.load_tokens(format_token_line(AccessRole::kRead, "reader")));
+  EXPECT_FALSE(access.authorize_token("", AccessRole::kAny, cache));
+  for (int index = 0; index < 2; ++index) {
+    EXPECT_TRUE(access.authorize_token("reader", AccessRole::kRead, cache));
+    EXPECT_FALSE(access.authorize_token("reader", AccessRole::kAdmin, cache));
+    EXPECT_FALSE(access.authorize_token("Reader", AccessRole::kRead, cache));
+  }
+  ASSERT_TRUE(access.load_tokens(format_token_line(AccessRole::kRead, "other")));
+  EXPECT_FALSE(access.authorize_token("reader", AccessRole::kRead, cache));
+}
+
 TEST(AccessControlTest, StoresTheSha256OfAToken) {
   EXPECT_EQ(format_token_line(AccessRole::kRead, "abc"),
             "read sha256:ba7816bf8f01cfea414140de5dae2223b00361a396177a9cb410ff61f20015ad");

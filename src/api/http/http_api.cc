@@ -40,7 +40,8 @@ class ApiSession final : public HttpSession {
     // Without a valid token, a client cannot tell which routes exist.
     const std::optional<AccessRole> role = route ? (*route)->required_role : AccessRole::kAny;
     const Status status =
-        role ? access_control_.authorize_token(find_bearer_token(request), *role) : Status();
+        role ? access_control_.authorize_token(find_bearer_token(request), *role, authorization_)
+             : Status();
     has_valid_token_ = role && status;
     return status;
   }
@@ -54,7 +55,8 @@ class ApiSession final : public HttpSession {
     if (!route) return responder.send_error(route.get_error());
     // The token may have been revoked while the body arrived.
     if (const std::optional<AccessRole> role = (*route)->required_role) {
-      const Status status = access_control_.authorize_token(find_bearer_token(request), *role);
+      const Status status =
+          access_control_.authorize_token(find_bearer_token(request), *role, authorization_);
       if (!status) return responder.send_error(status.get_error());
     }
     Result<std::vector<std::string>> parameters = Router::extract_parameters(**route, request.path);
@@ -82,6 +84,7 @@ class ApiSession final : public HttpSession {
   const Router& router_;
   const AccessControl& access_control_;
   const SessionPtr session_ = QueryFrontend::create_session();
+  CachedAuthorization authorization_;
   bool is_served_locally_ = false;
   bool has_valid_token_ = false;
 };
