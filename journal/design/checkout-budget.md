@@ -118,3 +118,22 @@ Every other feature takes under 40 µs. The costliest have no bad plan. They rea
 - **Both servers of a zone at once.** A sub-request expands its own half of a device's cards before it returns the other half. Returning both could shorten the longest queries, for more CPU. It was not measured.
 - **Smaller frames for `CALL`s.** Copying and clearing the 311 slots of the combined statement takes 170,000 of its 2.1 million instructions.
 - **A replicated `risk_score` at scale 5.** Its 7 million values need about 230 MB, above the default `max_replicated_index_bytes`. Raising that setting to 320 MiB should save the round; this was not run.
+
+## A second profile
+
+One compiled plan per checkout was considered again for the target of 1 ms, and **was not built**. This profile has call stacks, so it bounds what such a plan could remove.
+It is from the workers of one zone at scale 0.1 beside 40,000 events/s, on CPUs that other processes starved: 12,068 samples, with 24 sub-requests per checkout. About half of the requests were refused, which inflates the transport.
+
+| Part | Share of the workers | What one plan could remove |
+| --- | --- | --- |
+| Operators in storage, with their prefetches | 42% | Only the shared prefixes: about 4%, by [their bound](one-plan-per-checkout.md#not-built). Three quarters of this part are scans, folds, tiles and distinct counts, which differ between the queries. |
+| Sockets, TLS, HTTP and polling, with the events' bodies | 25% | Little. A round is already one write per server. |
+| The coordinator's executions and their start | 14% | Little. Merging and finishing each query's aggregates remain, and one statement of `CALL`s costs more there than 16 queries do. |
+| Starting, dispatching and ending sub-requests | 12% | Perhaps half, with 6 merged sub-requests instead of 24 |
+| Ending statements, and the reply | 4% | Nothing, while each query has its own result and statistics |
+
+So the estimated gain is about a tenth, for stages with several sinks, and errors, limits and deferrals per sink. Running at the card's server would turn messages into direct reads, which [cost the same](#without-gain).
+The same queries take 265 µs in `query-bench`. The larger gap is between that and the cluster: cold caches, and the wake-ups and small writes of workers that each get a few hundred checkouts per second.
+At 600 checkouts/s on six servers, a checkout came with 2.4 witness requests, 1.8 reads that were suspended at a latch, and 1.0 that outlasted its first slice.
+
+A lead that was not measured: a fifth to a third of the statements on a busy worker wait one iteration, because an epoch has closed whose update the worker has not yet applied. Applying it at the end of the same iteration would save that wait.

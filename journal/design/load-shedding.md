@@ -16,7 +16,7 @@ The same rule would strangle a cluster on a slow network, as two earlier control
 
 | Guard | Rule |
 | --- | --- |
-| It never causes the first failure | It starts after three consecutive windows of 100 ms whose mean latency exceeds a sixth of the timeout, and in which 1 request in 64 was refused or timed out. Timeouts count only if most statements are slow. |
+| It never causes the first failure | It starts after three consecutive windows of 100 ms whose mean latency exceeds an eighth of the timeout, and in which 1 request in 64 was refused or timed out. Timeouts count only if most statements are slow. |
 | It keeps the throughput | The limit falls by 40% per window, and rises by 20% while the throughput is below 70% of that at its start. Six more rises than falls lift it, and such a trial is repeated after 0, 1, 3, ... 31 s. |
 | It ends with the overload | It also rises if under an eighth of the requests are refused, or fewer than find the worker almost idle. |
 
@@ -33,11 +33,35 @@ Six servers with one worker each and the driver on 8 CPUs of a shared machine, s
 
 The host's noise is about 20%. Beside 40,000 events/s, which take almost half of those CPUs, the tail is longer, and the answers within 50 ms were 294/s without the limit, and 888, 1,032 and 1,209 at an eighth, a tenth and a twelfth. A tenth was chosen between the two.
 
+## Single queries
+
+The production profile on the same servers, with 60,500 queries/s offered; a closed loop answered 30,300. Runs of 2 s on one cluster.
+
+| | Answered per second | Of those, within 50 ms | Timeouts |
+| --- | --- | --- | --- |
+| No limit | 39,302; 42,210 | 5,346; 13,679 | 1,637; 1,702 |
+| The limit | 32,720; 29,490 | 28,994; 26,440 | 1; 0 |
+
+**The limit costs a fifth to a quarter of the answers there.** Without it, the driver's connections are all busy, so it pipelines, and each system call carries several requests. A prompt refusal frees its connection, so each request gets its own calls.
+That explanation is an inference from the workers' CPU time per answer. In one run with 104,000 offered, the driver itself fell up to 97 ms behind, and only 15,000 to 32,000 were answered; that run had no variant without the limit.
+
+| Later change | Gain alone |
+| --- | --- |
+| Requests that wait for the view or for a witness are counted. On a busy worker a third of the statements started from that wait, because an epoch had closed during the iteration. | Weak: more answers within 50 ms in four of six pairs, and a lower p99 in five |
+| A window is slow from an eighth of the timeout instead of a sixth | A gateway that refused a quarter of its requests had taken 1.3 s to start, and the one in `AdmittedPlainRequestsAreAnsweredEarly` never did. No difference in steady state. |
+| A connection caches its token's authorization until the token file is reloaded. Each request, also a refused one, had computed two digests. | 2.1% to 0.2% of the overloaded workers' samples |
+
+## Below the capacity
+
+With each thread stalled for 10% of the time, 5 to 50 ms at once, the failures in 4 s without and with the limit were 0 and 0 at 1,200 checkouts/s, 7 and 0 at 1,700, and 265 and 117 at 2,200.
+On two servers that other processes starved to under half a core each, the limit answered 32% fewer to 25% more checkouts, and 1.3 to 13 times as many within 50 ms.
+
 ## What failed
 
 - **Starting only when an eighth of the requests is refused.** The driver prefers gateways with few requests in flight, so those that shed attracted the load. The others refused little, never started, and kept the storage servers' queues long.
 - **Relaxing from the window's highest count.** Arrivals come in clumps, so each dip of the machine doubled the limit.
 - **Queueing the rest of a request whose start takes over 1 ms,** instead of continuing it in a background task, where the count misses it. No gain above the noise.
+- **Relaxing below 88% of the throughput instead of 70%.** Better in two runs of single queries, and worse in two of three on a starved host. Unresolved.
 - Rejected on paper: a base latency from the lowest recent one, as in TCP Vegas. One gateway's probe hardly drains queues that all share, so the base would creep upward.
 
 ## What remains

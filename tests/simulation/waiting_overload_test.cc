@@ -10,8 +10,9 @@ enum class RequestKind : std::uint8_t { kPlain, kEvents, kMinEpoch };
 
 struct OutcomeCounts {
   int answered_count = 0;
-  int refused_count = 0;  // On arrival.
-  int failed_count = 0;   // After its admission.
+  Duration total_latency{};  // Of the answered.
+  int refused_count = 0;     // On arrival.
+  int failed_count = 0;      // After its admission.
 };
 
 // The concurrency limit and the round trip allow kCapacity requests per second.
@@ -62,11 +63,14 @@ class WaitingOverloadTest : public ClusterTestFixture {
           make_request(kind),
           [&, &target = index < rate ? warmup_counts : counts,
            send_time = scheduler.get_elapsed_time()](const Result<QueryResponse>& response) {
-            if (response && std::ranges::all_of(response->results, &Result<StatementResult>::is_ok))
+            if (response &&
+                std::ranges::all_of(response->results, &Result<StatementResult>::is_ok)) {
               ++target.answered_count;
-            else
+              target.total_latency += scheduler.get_elapsed_time() - send_time;
+            } else {
               ++(scheduler.get_elapsed_time() == send_time ? target.refused_count
                                                            : target.failed_count);
+            }
           });
     }
     run_for(1s);
@@ -90,6 +94,17 @@ class WaitingOverloadTest : public ClusterTestFixture {
 TEST_F(WaitingOverloadTest, PlainRequestsReachTheCapacity) {
   set_disk_latency(30ms);
   EXPECT_NEAR(measure_load(RequestKind::kPlain, 2 * kCapacity).answered_count, kCapacity, 50);
+}
+
+TEST_F(WaitingOverloadTest, AdmittedPlainRequestsAreAnsweredEarly) {
+  constexpr int kSlowCapacity = kCapacity / 5;
+  simulator.network.conditions.min_latency = simulator.network.conditions.max_latency = 5ms;
+  const OutcomeCounts counts = measure_load(RequestKind::kPlain, 2 * kSlowCapacity);
+  ASSERT_GE(counts.answered_count, kSlowCapacity * 9 / 10);
+  // The bound on the queue alone allows 25 ms before an execution of 10 ms.
+  EXPECT_LT(counts.total_latency / counts.answered_count / 1ms, 28);
+  constexpr int kRate = kSlowCapacity * 9 / 10;
+  EXPECT_EQ(measure_load(RequestKind::kPlain, kRate).answered_count, kRate);
 }
 
 TEST_F(WaitingOverloadTest, RequestsWithEventsAreRefusedBeforeTheyWrite) {

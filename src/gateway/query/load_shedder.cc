@@ -7,7 +7,7 @@ namespace {
 
 // As shares of the timeout: the mean latency that the limit keeps, and that of a slow window.
 constexpr double kTargetLatencyRatio = 1.0 / 10;
-constexpr double kSlowLatencyRatio = 1.0 / 6;
+constexpr double kSlowLatencyRatio = 1.0 / 8;
 constexpr Duration kMinWindowDuration = 100ms;
 constexpr double kMinWindowArrivalCount = 16;
 // A longer window contains a stall or a pause in the load.

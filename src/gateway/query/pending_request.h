@@ -49,6 +49,8 @@ struct PendingRequest {
   std::size_t input_bytes = 0;
   std::size_t admitted_count = 0;  // The first `statement_count`; a query set may change.
   bool has_memory_grant = true;    // See QueryAdmission::has_memory_grants.
+  bool may_wait = false;           // See may_wait_for_epoch.
+  std::int64_t waiting_count = 0;  // See QueryAdmission::add_waiting_statements.
   RequestPreparation preparation;
   bool is_label_always_reported = false;
   MonotonicTime receive_time;

@@ -111,14 +111,18 @@ bool QueryAdmission::try_refuse_request(Duration timeout, MonotonicTime now) {
   return true;
 }
 
+std::int64_t QueryAdmission::get_unfinished_count() const {
+  GRAPH_CHECK(waiting_statement_count_ >= 0, "{} statements wait", waiting_statement_count_);
+  return runner_.get_unfinished_count() + waiting_statement_count_;
+}
+
 bool QueryAdmission::is_overloaded(Duration timeout, MonotonicTime now) const {
-  return runner_.get_load_shedder().is_limit_exceeded(runner_.get_unfinished_count(), timeout) ||
+  return runner_.get_load_shedder().is_limit_exceeded(get_unfinished_count(), timeout) ||
          runner_.get_queue_delay(CostClass::kCheap, now) > timeout / kQueueDelayDivisor;
 }
 
 void QueryAdmission::record_arrival(Duration timeout, bool is_refused, MonotonicTime now) {
-  runner_.get_load_shedder().record_arrival(runner_.get_unfinished_count(), timeout, is_refused,
-                                            now);
+  runner_.get_load_shedder().record_arrival(get_unfinished_count(), timeout, is_refused, now);
 }
 
 Status QueryAdmission::check_request(const QueryRequest& input, std::size_t input_bytes,
@@ -149,7 +153,7 @@ Status QueryAdmission::check_request(const QueryRequest& input, std::size_t inpu
     if (try_refuse_request(options.timeout, now)) {
       return make_error(ErrorCode::kThrottled,
                         "overloaded: {} unfinished queries are too many for a timeout of {} ms",
-                        runner_.get_unfinished_count(), convert_to_milliseconds(options.timeout));
+                        get_unfinished_count(), convert_to_milliseconds(options.timeout));
     }
     record_arrival(options.timeout, /*is_refused=*/false, now);
   }

@@ -29,11 +29,15 @@ class QueryAdmission {
   void release_request(std::size_t statement_count, std::size_t input_bytes);
   // Returns true, and counts a refusal, if the load rules out even a cheap request with `timeout`.
   bool try_refuse_request(Duration timeout, MonotonicTime now);
+  // Call as the statements of a request begin and end a wait outside the runner, for the view
+  // or for a witness, unless may_wait_for_epoch.
+  void add_waiting_statements(std::int64_t count) { waiting_statement_count_ += count; }
   // Of this event loop.
   std::int64_t get_pending_count() const { return pending_statement_count_.get_own_amount(); }
 
  private:
   Status check_request(const QueryRequest& input, std::size_t input_bytes, MonotonicTime now);
+  std::int64_t get_unfinished_count() const;
   bool is_overloaded(Duration timeout, MonotonicTime now) const;
   void record_arrival(Duration timeout, bool is_refused, MonotonicTime now);
   Status check_load(CostClass cost, Duration max_delay, std::size_t input_bytes,
@@ -45,6 +49,7 @@ class QueryAdmission {
   StatementRunner& runner_;
   const MemoryBudget& memory_;
   std::uint64_t grant_limit_bytes_ = kUnlimitedMemoryBytes;
+  std::int64_t waiting_statement_count_ = 0;
   SharedCounter pending_statement_count_;
   SharedCounter pending_bytes_;
 };

@@ -36,6 +36,8 @@ class QueryCoordinator {
  private:
   using Request = PendingRequest;
 
+  // Whether admission counts the request's statements although the runner does not have them.
+  void set_waiting(Request& request, bool is_waiting);
   // Until when a request that may still take `timeout` waits for the leader's state.
   MonotonicTime compute_synchronization_deadline(Duration timeout, MonotonicTime now) const;
   void begin_synchronization(Request& request, MonotonicTime now);
