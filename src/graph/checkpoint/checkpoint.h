@@ -52,6 +52,8 @@ class CheckpointLoader {
     // hash the graph, and an error in a chunk may be reported for a later one.
     std::size_t thread_count = 1;
     std::size_t min_run_bytes = std::size_t{4} << 20;
+    // Bounds the buffers of the threads. The calling thread builds a longer run chunk by chunk.
+    std::size_t max_run_bytes = ~std::size_t{0};
     // Optional; any thread may call it with the size of the next index entries. If it returns
     // false, the loader discards the indexes, which the partition's maintenance builds once they
     // fit.
@@ -71,6 +73,8 @@ class CheckpointLoader {
   std::size_t get_spare_region_count() const { return regions_.size(); }
   // As if Options::may_extend_indexes had returned false.
   void discard_indexes();
+  // As if Options::max_run_bytes were 0, from the next chunk on.
+  void stop_buffering();
   // Returns a partition whose horizon and applied epoch are the checkpoint's epoch. Fails with
   // kDataLoss if the last chunk is missing, or if the graph's hash, which this computes in one
   // blocking pass, differs from that of the writer's partition.

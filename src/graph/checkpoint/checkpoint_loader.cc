@@ -116,6 +116,10 @@ class CheckpointLoader::Implementation {
     if (store_ != nullptr) store_->discard_indexes();
   }
 
+  void stop_buffering() {
+    if (parallel_loader_) parallel_loader_->stop_buffering();
+  }
+
   std::unique_ptr<Partition> finish_loading() {
     if (!is_complete_ || partition_ == nullptr)
       throw_error(ErrorCode::kDataLoss, "checkpoint is incomplete");
@@ -225,6 +229,8 @@ Status CheckpointLoader::load_chunk(std::string_view chunk) {
 }
 
 void CheckpointLoader::discard_indexes() { implementation_->discard_indexes(); }
+
+void CheckpointLoader::stop_buffering() { implementation_->stop_buffering(); }
 
 Result<std::unique_ptr<Partition>> CheckpointLoader::finish_loading() {
   return catch_error([&] { return implementation_->finish_loading(); });

@@ -33,6 +33,16 @@ Result<std::unique_ptr<Partition>> load_in_parallel(const std::vector<std::strin
   return loader.finish_loading();
 }
 
+// The calling thread builds some runs of the first half, and all of the second.
+Result<std::unique_ptr<Partition>> load_with_short_runs(const std::vector<std::string>& chunks) {
+  CheckpointLoader loader({.thread_count = 3, .min_run_bytes = 200, .max_run_bytes = 600});
+  for (std::size_t index = 0; index < chunks.size(); ++index) {
+    if (index == chunks.size() / 2) loader.stop_buffering();
+    RETURN_IF_ERROR(loader.load_chunk(chunks[index]));
+  }
+  return loader.finish_loading();
+}
+
 // One replica restarts every few epochs, and must stay equal to one that never does.
 TEST(CheckpointTest, ParallelLoadYieldsEquivalentPartition) {
   for (std::uint64_t seed = 0; seed < 6; ++seed) {
@@ -56,6 +66,8 @@ TEST(CheckpointTest, ParallelLoadYieldsEquivalentPartition) {
       ASSERT_EQ(apply_slice(*restarted), apply_slice(expected)) << "seed " << seed;
       if (epoch.value % 3 != 0) continue;
       restarted = get_or_throw(load_in_parallel(write_small_chunks(*restarted)));
+      if (epoch.value % 6 == 3)
+        restarted = get_or_throw(load_with_short_runs(write_small_chunks(*restarted)));
     }
   }
 }

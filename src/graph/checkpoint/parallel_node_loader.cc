@@ -10,19 +10,51 @@ namespace {
 // Each thread leaves a region and some slabs partly used, so a small partition gets few threads.
 constexpr std::size_t kMinRunsPerThread = 8;
 
+void load_items(std::string_view items, NodeLoader& loader) {
+  for (ByteReader reader(items); !reader.is_at_end();)
+    loader.load_item(read_item<CheckpointTag>(reader, "tag"), reader);
+}
+
 }  // namespace
 
 void ParallelNodeLoader::add_items(std::string_view items) {
   const bool starts_node = static_cast<CheckpointTag>(items.front()) == CheckpointTag::kNode;
+  if (starts_node) end_long_run();
+  if (long_run_loader_) return extend_long_run(items);
   if (starts_node && open_run_.items.size() > options_.min_run_bytes) submit_run();
   open_run_.items += items;
+  if (open_run_.items.size() > options_.max_run_bytes) begin_long_run();
+}
+
+void ParallelNodeLoader::begin_long_run() {
+  if (long_run_store_ == nullptr)
+    long_run_store_ = scratch_stores_.emplace_back(create_scratch_store(target_)).get();
+  long_run_loader_.emplace(*long_run_store_, kCheckpointVersion);
+  extend_long_run(open_run_.items);
+  open_run_.items.clear();
+}
+
+void ParallelNodeLoader::extend_long_run(std::string_view items) {
+  load_items(items, *long_run_loader_);
+  insert_nodes(*long_run_loader_);
+}
+
+void ParallelNodeLoader::end_long_run() {
+  if (!long_run_loader_) return;
+  long_run_loader_->end_node();
+  insert_nodes(*long_run_loader_);
+  long_run_loader_.reset();
 }
 
 void ParallelNodeLoader::finish_loading() {
-  if (threads_.empty()) return load_run(open_run_, target_);
-  submit_run();
-  join_threads();
-  get_or_throw(status_);
+  end_long_run();
+  if (threads_.empty()) {
+    load_run(open_run_, target_);
+  } else {
+    submit_run();
+    join_threads();
+    get_or_throw(status_);
+  }
   for (const std::shared_ptr<Store>& scratch : scratch_stores_)
     merge_scratch_store(scratch, target_);
 }
@@ -77,9 +109,12 @@ void ParallelNodeLoader::load_run(Run& run, Store& store) {
   for (MemoryRegion& region : std::exchange(run.regions, {}))
     store.arena.add_resident_region(std::move(region));
   NodeLoader loader(store, kCheckpointVersion);
-  for (ByteReader reader(run.items); !reader.is_at_end();)
-    loader.load_item(read_item<CheckpointTag>(reader, "tag"), reader);
+  load_items(run.items, loader);
   loader.end_node();
+  insert_nodes(loader);
+}
+
+void ParallelNodeLoader::insert_nodes(NodeLoader& loader) {
   const std::scoped_lock lock(target_mutex_);
   loader.insert_nodes(target_, options_);
 }

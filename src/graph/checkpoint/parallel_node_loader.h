@@ -8,6 +8,7 @@
 #include <condition_variable>
 #include <memory>
 #include <mutex>
+#include <optional>
 #include <string>
 #include <thread>
 #include <vector>
@@ -32,6 +33,7 @@ class ParallelNodeLoader {
     const std::scoped_lock lock(target_mutex_);
     target_.discard_indexes();
   }
+  void stop_buffering() { options_.max_run_bytes = 0; }
   std::size_t get_thread_count() const { return threads_.size(); }
 
  private:
@@ -44,6 +46,10 @@ class ParallelNodeLoader {
   void start_thread();
   void load_runs(Store& scratch);
   void load_run(Run& run, Store& store);
+  void begin_long_run();
+  void extend_long_run(std::string_view items);
+  void end_long_run();
+  void insert_nodes(NodeLoader& loader);
   void join_threads();
 
   Store& target_;
@@ -52,6 +58,9 @@ class ParallelNodeLoader {
   Run open_run_;
   std::size_t run_count_ = 0;
   std::vector<std::shared_ptr<Store>> scratch_stores_;
+  // The calling thread builds the runs above max_run_bytes with these.
+  Store* long_run_store_ = nullptr;
+  std::optional<NodeLoader> long_run_loader_;
   std::vector<std::thread> threads_;
   std::mutex target_mutex_;
 

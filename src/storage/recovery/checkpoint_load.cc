@@ -24,18 +24,22 @@ constexpr std::size_t kMaxSpareRegionCount = 2 * kMaxRegionTaskCount * kMaxRegio
 constexpr std::uint64_t kGraphBytesPerFileByte = 8;
 // A parallel load buffers each node with all its edges, up to those of an unsplit hub.
 constexpr std::uint64_t kMaxLoadBufferBytes = std::uint64_t{2} << 30;
+// A load with little memory has short runs. One for each thread, and two more, are charged but not
+// yet built, and each takes up to kMemoryBytesPerShortRun with its graph.
+constexpr std::size_t kMinShortRunBytes = std::size_t{2} << 20;
+constexpr std::size_t kMaxShortRunBytes = std::size_t{6} << 20;
+constexpr std::uint64_t kMemoryBytesPerShortRun = std::uint64_t{24} << 20;
+constexpr std::uint64_t kQueuedRunCount = 2;
 
 // Ownership: its pending tasks keep it alive. `reader_` and `loader_` belong to their tasks.
 class CheckpointLoad : public std::enable_shared_from_this<CheckpointLoad> {
  public:
-  CheckpointLoad(StorageContext& context, std::string path, std::size_t thread_count, Task on_wait,
-                 CheckpointLoadHandler handler)
+  CheckpointLoad(StorageContext& context, std::string path, const CheckpointLoader::Options& options,
+                 Task on_wait, CheckpointLoadHandler handler)
       : context_(context),
         loop_(context.loop),
         reader_(context.file_system, std::move(path)),
-        loader_({.thread_count = thread_count,
-                 .may_extend_indexes =
-                     std::bind_front(&MemoryGuard::try_charge_index_bytes, &context.memory_guard)}),
+        loader_(options),
         on_wait_(std::move(on_wait)),
         handler_(std::move(handler)) {}
 
@@ -109,6 +113,7 @@ class CheckpointLoad : public std::enable_shared_from_this<CheckpointLoad> {
               self->loader_.discard_indexes();
               return std::unique_ptr<Partition>();
             }
+            if (!self->context_.memory_guard.has_room_for_indexes()) self->loader_.stop_buffering();
             RETURN_IF_ERROR(load_checkpoint_batch(self->loader_, batches.front()));
           }
           if (!step->is_last) return std::unique_ptr<Partition>();
@@ -157,12 +162,30 @@ std::uint64_t estimate_load_bytes(std::uint64_t file_bytes) {
   return 2 * file_bytes + std::min(kMaxLoadBufferBytes, 5 * file_bytes);
 }
 
+CheckpointLoader::Options plan_bounded_load(std::uint64_t limit_bytes, std::size_t cpu_count) {
+  // The load stops buffering at half of the reserve, so the unbuilt runs leave a quarter of it.
+  const std::uint64_t run_count =
+      compute_memory_reserve(limit_bytes, limit_bytes / 2) / 4 / kMemoryBytesPerShortRun;
+  return {.thread_count = std::clamp<std::uint64_t>(
+              std::min<std::uint64_t>(run_count - std::min(run_count, kQueuedRunCount), cpu_count),
+              1, kMaxThreadCount),
+          .min_run_bytes = kMinShortRunBytes,
+          .max_run_bytes = kMaxShortRunBytes};
+}
+
 void start_checkpoint_load(StorageContext& context, std::string path,
                            std::optional<std::size_t> load_count, Task on_wait,
                            CheckpointLoadHandler handler) {
-  const std::size_t thread_count = std::clamp<std::size_t>(
-      load_count ? count_available_cpus() / *load_count : 1, 1, kMaxThreadCount);
-  std::make_shared<CheckpointLoad>(context, std::move(path), thread_count, std::move(on_wait),
+  CheckpointLoader::Options options;
+  if (load_count) {
+    options.thread_count =
+        std::clamp<std::size_t>(count_available_cpus() / *load_count, 1, kMaxThreadCount);
+  } else {
+    options = plan_bounded_load(context.memory.get_limit_bytes(), count_available_cpus());
+  }
+  options.may_extend_indexes =
+      std::bind_front(&MemoryGuard::try_charge_index_bytes, &context.memory_guard);
+  std::make_shared<CheckpointLoad>(context, std::move(path), options, std::move(on_wait),
                                    std::move(handler))
       ->start_tasks();
 }

@@ -24,8 +24,12 @@ using CheckpointLoadHandler = absl::AnyInvocable<void(Result<LoadedCheckpoint>)>
 // An upper estimate of a replica's memory and of the buffers of its load on several threads.
 std::uint64_t estimate_load_bytes(std::uint64_t file_bytes);
 
+// The options of a load whose buffers fit in a part of the reserve of `limit_bytes`, whatever the
+// checkpoint. Below a limit of 2 GiB, it has one thread and no buffer.
+CheckpointLoader::Options plan_bounded_load(std::uint64_t limit_bytes, std::size_t cpu_count);
+
 // Calls `handler` once, from a later task. `load_count` loads run at once, and share the CPUs.
-// Without it, the load uses one thread and as little memory as possible. While the next batch does
+// Without it, the load has the options of plan_bounded_load. While the next batch does
 // not fit in memory, the load waits, and calls `on_wait` periodically.
 void start_checkpoint_load(StorageContext& context, std::string path,
                            std::optional<std::size_t> load_count, Task on_wait,
