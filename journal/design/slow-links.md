@@ -36,6 +36,7 @@ would discard that entry every time. The rule now times only a backlog of at mos
 a quorum keeps answering and the leader's own loop keeps running. A member leads for 10 s before it may
 resign, and resigns once in 5 minutes at most, which bounds the elections if all links are slow.
 In the simulator (40 Mbit/s of events, the leader capped at 50), `age_ms` stays below 1 s.
+The rule later mistook starved followers for a slow link ([CRASH-240](../bugs/CRASH-240-handover-to-a-starved-member.md)).
 
 ## A gateway that loses packets
 

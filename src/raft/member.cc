@@ -43,6 +43,7 @@ Member::Member(Incarnation self, StoredState stored, const Options& options, Mon
 }
 
 void Member::check_timeouts() {
+  uplink_state_ = UplinkState::kHealthy;
   if (!is_leader()) {
     // A member whose disk is busy could not store its vote, and would only raise the term.
     if (now_ >= election_deadline_ && !write_start_time_ && may_campaign()) start_campaign(true);
@@ -52,29 +53,28 @@ void Member::check_timeouts() {
                                now_ - *write_start_time_ >= options_.disk_stall_timeout;
   const bool is_removed =
       can_change_voters() && std::ranges::count(log_.get_voters(), self_.member) == 0;
-  if (is_disk_stalled || is_removed ||
-      !get_replicator().has_recent_quorum(get_leader_state(), now_)) {
-    return resign_leadership();
-  }
-  if (uplink_monitor_.record_sample(get_replicator().sample_uplink(get_leader_state(), now_),
-                                    now_)) {
-    resign_for_slow_link();
-  }
+  if (is_disk_stalled) return resign_leadership("its disk has stalled");
+  if (is_removed) return resign_leadership("it is no longer a voter");
+  if (!get_replicator().has_recent_quorum(get_leader_state(), now_))
+    return resign_leadership("no quorum answers");
+  uplink_state_ =
+      uplink_monitor_.record_sample(get_replicator().sample_uplink(get_leader_state(), now_), now_);
 }
 
-bool Member::resign_for_slow_link(std::optional<ServerId> preferred_successor) {
-  const std::optional<ServerId> successor =
-      preferred_successor && get_replicator().is_caught_up(*preferred_successor, 0, now_)
-          ? preferred_successor
-          : get_replicator().find_successor(now_);
-  if (!successor || !uplink_monitor_.may_resign(now_)) return false;
+std::optional<ServerId> Member::resign_for_slow_link(std::span<const ServerId> candidates,
+                                                     bool requires_tenure) {
+  const std::optional<ServerId> successor = get_replicator().find_successor(candidates, now_);
+  if (!successor || !uplink_monitor_.may_resign(requires_tenure, now_) ||
+      !get_replicator().is_caught_up(*successor, get_replicator().get_first_index(), now_)) {
+    return std::nullopt;
+  }
   uplink_monitor_.record_resignation(now_);
   resign_in_favor_of(*successor);
-  return true;
+  return successor;
 }
 
 void Member::resign_in_favor_of(ServerId successor) {
-  resign_leadership(successor);
+  resign_leadership("it has handed over", successor);
   // Its log is the longest, so it would win again.
   election_deadline_ += 3 * options_.election_timeout;
 }
@@ -99,7 +99,7 @@ void Member::withdraw_candidacy() {
   if (!is_leader()) return;
   // The successor wins only if its log is as long as that of each voter.
   replicator_->append_messages(get_leader_state(), now_, messages_);
-  resign_leadership(replicator_->find_successor(now_));
+  resign_leadership("it is stopping", replicator_->find_successor(log_.get_voters(), now_));
 }
 
 RestartRecord Member::describe_stored_state() const {
@@ -204,7 +204,7 @@ void Member::set_learners(std::vector<ServerId> learners) {
 bool Member::set_recorded_nonces(NonceHistory nonces) {
   members_.nonces = std::move(nonces);
   if (!members_.is_superseded(self_)) return false;
-  if (is_leader()) resign_leadership();
+  if (is_leader()) resign_leadership("a later start has superseded it");
   self_.nonce = begin_lineage(random_());
   continued_nonce_.reset();
   is_recovering_ = true;
@@ -265,6 +265,7 @@ void Member::send_message(ServerId receiver, Message message) {
 }
 
 void Member::adopt_term(Term term) {
+  if (is_leader()) resignation_reason_ = "a later term has begun";
   GRAPH_CHECK(term > hard_state_.term, "term {} does not exceed term {}", term, hard_state_.term);
   hard_state_.term = term;
   hard_state_.voted_for.reset();
@@ -314,7 +315,8 @@ void Member::check_rejoin() {
   if (std::exchange(hard_state_.may_begin_log, false)) is_hard_state_dirty_ = true;
 }
 
-void Member::resign_leadership(std::optional<ServerId> successor) {
+void Member::resign_leadership(std::string_view reason, std::optional<ServerId> successor) {
+  resignation_reason_ = reason;
   for (const ServerId follower : get_replicator().get_followers()) {
     send_message(follower, Resignation{get_header(), successor});
   }

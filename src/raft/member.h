@@ -148,14 +148,21 @@ class Member {
   // A driver that records nonces calls this at the start, and after it has applied entries.
   void set_applied_index(LogIndex index, bool requires_recorded_nonce);
 
+  // Why this member's last leadership ended.
+  std::string_view get_resignation_reason() const { return resignation_reason_; }
+
   // The remaining calls are for a leader only.
   // `voters`, if not empty, differs from the current voters by at most one member, and requires
   // can_change_voters().
   LogIndex append_entry(SharedBytes payload, std::vector<ServerId> voters = {});
   bool can_change_voters() const;
-  // Resigns in favour of a follower, unless there is none, or the member has just been elected or
-  // has recently done so. Returns true if it has resigned.
-  bool resign_for_slow_link(std::optional<ServerId> preferred_successor = std::nullopt);
+  // As of the last check_timeouts.
+  UplinkState get_uplink_state() const { return uplink_state_; }
+  // Resigns in favour of one of `candidates`, unless none has an entry of this term, or the member
+  // has recently done so, or `requires_tenure` and it has just been elected. Returns the successor
+  // if it has resigned.
+  std::optional<ServerId> resign_for_slow_link(std::span<const ServerId> candidates,
+                                               bool requires_tenure);
   // Resigns unconditionally. `successor` is a voter that has caught up.
   void resign_in_favor_of(ServerId successor);
   bool is_round_confirmed(std::uint64_t round) const;
@@ -198,7 +205,7 @@ class Member {
   void advance_commit_index();
   void check_rejoin();
   bool is_on_other_host(ServerId member) const;
-  void resign_leadership(std::optional<ServerId> successor = std::nullopt);
+  void resign_leadership(std::string_view reason, std::optional<ServerId> successor = std::nullopt);
   void process_message(ServerId sender, const AppendReply& reply);
   void process_message(ServerId sender, const SnapshotReply& reply);
 
@@ -274,6 +281,8 @@ class Member {
   FollowerState follower_;
   std::optional<Replicator> replicator_;
   UplinkMonitor uplink_monitor_{options_};
+  UplinkState uplink_state_ = UplinkState::kHealthy;
+  std::string_view resignation_reason_;  // A literal.
 
   // durable_index_ <= written_index_, the last entry that was handed to the driver.
   LogIndex written_index_;

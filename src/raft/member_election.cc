@@ -231,7 +231,12 @@ void Member::process_message(ServerId sender, const Resignation& resignation) {
   if (resignation.header.term != hard_state_.term || leader_ != sender) return;
   follower_.has_leader_resigned = true;
   forget_leader();
-  if (resignation.successor == self_.member) election_deadline_ = now_;
+  if (resignation.successor == self_.member) {
+    election_deadline_ = now_;
+  } else if (resignation.successor) {
+    // The successor's two rounds of votes may take longer than the shortest delay.
+    election_deadline_ += options_.election_timeout / 4;
+  }
 }
 
 }  // namespace epochgraph::raft

@@ -48,11 +48,13 @@ bool Replicator::is_caught_up(ServerId follower, LogIndex index, MonotonicTime n
          now - found->second.reply_time < options_.election_timeout;
 }
 
-std::optional<ServerId> Replicator::find_successor(MonotonicTime now) const {
+std::optional<ServerId> Replicator::find_successor(std::span<const ServerId> candidates,
+                                                   MonotonicTime now) const {
   std::optional<ServerId> successor;
   LogIndex min_index = 0;
   for (const ServerId voter : log_.get_voters()) {
-    if (!is_caught_up(voter, min_index, now)) continue;
+    if (std::ranges::count(candidates, voter) == 0 || !is_caught_up(voter, min_index, now))
+      continue;
     successor = voter;
     min_index = followers_.at(voter).durable_index + 1;
   }
@@ -208,17 +210,21 @@ bool Replicator::has_recent_quorum(const LeaderState& leader, MonotonicTime now)
 
 UplinkSample Replicator::sample_uplink(const LeaderState& leader, MonotonicTime now) const {
   LogIndex received_index = leader.commit_index;
+  LogIndex max_received_index = 0;
   for (const auto& [id, follower] : followers_) {
     const LogIndex index = follower.matched_index;
+    max_received_index = std::max(max_received_index, index);
     const auto has_index = [&](const Follower& other, bool) {
       return other.matched_index >= index;
     };
     if (index > received_index && has_quorum_with(leader, true, has_index)) received_index = index;
   }
   return {log_.get_last_index(), received_index, log_.get_bytes_after(received_index),
-          has_quorum_with(leader, true, [&](const Follower& follower, bool) {
-            return now - follower.reply_time < 4 * options_.heartbeat_interval;
-          })};
+          has_quorum_with(leader, true,
+                          [&](const Follower& follower, bool) {
+                            return now - follower.reply_time < 4 * options_.heartbeat_interval;
+                          }),
+          max_received_index};
 }
 
 std::uint64_t Replicator::request_read_round() {

@@ -5,6 +5,7 @@
 #include <map>
 #include <optional>
 #include <set>
+#include <span>
 #include <vector>
 
 #include "raft/log.h"
@@ -35,8 +36,9 @@ class Replicator {
   std::vector<ServerId> get_followers() const;
   // True if `follower` is active, responsive and durably holds the log up to `index`.
   bool is_caught_up(ServerId follower, LogIndex index, MonotonicTime now) const;
-  // The active, responsive voter with the longest durable log.
-  std::optional<ServerId> find_successor(MonotonicTime now) const;
+  // The active, responsive voter of `candidates` with the longest durable log.
+  std::optional<ServerId> find_successor(std::span<const ServerId> candidates,
+                                         MonotonicTime now) const;
 
   // Bounds the bytes that each listed follower has been sent and has not made durable, and lifts
   // the bounds of the others. A larger entry reaches the follower only within a snapshot.

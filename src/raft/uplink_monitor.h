@@ -11,22 +11,29 @@
 
 namespace epochgraph::raft {
 
+enum class UplinkState : std::uint8_t {
+  kHealthy,
+  kSlowToQuorum,  // Some follower receives in time, so the others may be slow themselves.
+  kSlowToAll,
+};
+
 struct UplinkSample {
   LogIndex last_index = 0;
   LogIndex received_index = 0;  // A quorum has received the log up to here.
   std::uint64_t unreceived_bytes = 0;
   bool is_quorum_responsive = false;
+  LogIndex max_received_index = 0;  // Of any follower.
 };
 
 class UplinkMonitor {
  public:
   explicit UplinkMonitor(const Options& options) : options_(options) {}
 
-  // Call every few milliseconds while leading. Returns true if the leader should resign.
-  bool record_sample(const UplinkSample& sample, MonotonicTime now) {
+  // Call every few milliseconds while leading.
+  UplinkState record_sample(const UplinkSample& sample, MonotonicTime now) {
     const Duration gap = now - std::exchange(sample_time_, now);
     const bool is_new_leader = gap > options_.election_timeout;
-    if (is_new_leader) min_resignation_time_ = std::max(min_resignation_time_, now + kMinTenure);
+    if (is_new_leader) tenure_end_time_ = now + kMinTenure;
     // A stall of either side's process says nothing about the link.
     if (!sample.is_quorum_responsive || gap > 2 * options_.heartbeat_interval ||
         (transfer_ && sample.received_index >= transfer_->last_index)) {
@@ -36,11 +43,15 @@ class UplinkMonitor {
         sample.unreceived_bytes <= kMaxTransferBytes) {
       transfer_ = {sample.last_index, now};
     }
-    return transfer_ && now - transfer_->start_time > 5 * options_.heartbeat_interval &&
-           may_resign(now);
+    if (!transfer_ || now - transfer_->start_time <= 5 * options_.heartbeat_interval)
+      return UplinkState::kHealthy;
+    return sample.max_received_index < transfer_->last_index ? UplinkState::kSlowToAll
+                                                             : UplinkState::kSlowToQuorum;
   }
 
-  bool may_resign(MonotonicTime now) const { return now >= min_resignation_time_; }
+  bool may_resign(bool requires_tenure, MonotonicTime now) const {
+    return now >= min_resignation_time_ && (!requires_tenure || now >= tenure_end_time_);
+  }
   void record_resignation(MonotonicTime now) { min_resignation_time_ = now + kResignationInterval; }
 
  private:
@@ -57,6 +68,7 @@ class UplinkMonitor {
   const Options& options_;
   std::optional<Transfer> transfer_;
   MonotonicTime sample_time_;
+  MonotonicTime tenure_end_time_;
   MonotonicTime min_resignation_time_;
 };
 

@@ -205,11 +205,11 @@ void SequencerMember::register_leader_request(Handler handler) {
 void SequencerMember::register_gateway_handlers() {
   register_leader_request<SubmitBatch>(
       [this](Leader& leader, const GatewayRoute& route, SubmitBatch& batch) {
-        inbound_link_.record_batch(batch.records.size());
+        handover_.get_inbound_link().record_batch(batch.records.size());
         leader.handle_batch(route, std::move(batch));
       });
   register_handler<SubmissionMark>([this](ServerId gateway, const SubmissionMark& mark) {
-    if (leader_) inbound_link_.record_mark(gateway, mark, context_.loop.get_time());
+    if (leader_) handover_.get_inbound_link().record_mark(gateway, mark, context_.loop.get_time());
   });
   register_leader_request<SubmitCommand>(
       [](Leader& leader, const GatewayRoute& route, SubmitCommand& command) {
@@ -283,7 +283,8 @@ void SequencerMember::run_iteration() {
   if (!had_leader) update_known_members();
   raft_.check_timeouts();
   if (had_leader && !raft_.get_leader()) campaign_guard_.update_restriction(now);
-  check_links(now);
+  update_leader();
+  handover_.check_links(leader_.has_value());
   update_leader();
   if (const Status status = apply_committed_entries(now); !status) {
     context_.loop.stop_with_failure("sequencer: " + status.get_error().message);
@@ -304,13 +305,9 @@ void SequencerMember::run_iteration() {
   // After a restart, the voters of the log's end can be newer than the applied catalog.
   std::vector<ServerId> members = raft_.get_log().get_voters();
   members.insert(members.end(), sequencers_.begin(), sequencers_.end());
-  MonotonicTime wakeup_time = std::min(
-      now + kTickInterval, peers_.send_updates(members, raft_.get_leader(), raft_.is_recovering()));
-  if (has_caught_up_) {
-    gateway_feed_.send_updates(progress_.get_closed_epoch(), get_hint(),
-                               leader != nullptr && leader->is_save_pending() &&
-                                   history_.get_catalog().cluster_version >= kFourthClusterVersion);
-  }
+  MonotonicTime wakeup_time =
+      std::min({now + kTickInterval, handover_.get_next_ping_time(),
+                peers_.send_updates(members, raft_.get_leader(), raft_.is_recovering())});
   if (leader != nullptr) {
     wakeup_time = std::min(wakeup_time, leader->run_pending_work().value_or(wakeup_time));
   }
@@ -321,10 +318,23 @@ void SequencerMember::run_iteration() {
                                     now)) {
     wakeup_time = std::min(wakeup_time, slice_feed_.send_epochs(progress_.get_closed_epoch()));
   }
+  // Connections are flushed in the order of their first message, and there may be many gateways.
+  update_gateways();
   maintain_caches();
   if (leader_)
-    inbound_link_.record_work(context_.loop.get_time() - context_.loop.get_iteration_time());
+    handover_.get_inbound_link().record_work(context_.loop.get_time() -
+                                             context_.loop.get_iteration_time());
   schedule_wakeup(wakeup_time);
+}
+
+void SequencerMember::update_gateways() {
+  Leader* leader = update_leader();
+  if (has_caught_up_) {
+    gateway_feed_.send_updates(progress_.get_closed_epoch(), get_hint(),
+                               leader != nullptr && leader->is_save_pending() &&
+                                   history_.get_catalog().cluster_version >= kFourthClusterVersion);
+  }
+  if (leader != nullptr) leader->answer_probes();
 }
 
 void SequencerMember::maintain_caches() {
@@ -340,18 +350,6 @@ void SequencerMember::maintain_caches() {
   headroom_.record_cached_bytes(raft_.get_log().get_cached_bytes() + slice_cache_.get_byte_count());
 }
 
-void SequencerMember::check_links(MonotonicTime now) {
-  const std::optional<ServerId> closer_voter =
-      round_trips_.find_closer_voter(raft_.get_log().get_voters());
-  if (update_leader() == nullptr) return;
-  if ((inbound_link_.check_window(now) || closer_voter) &&
-      raft_.resign_for_slow_link(closer_voter)) {
-    spdlog::warn("handing over the leadership, because {}",
-                 closer_voter ? "another sequencer reaches a majority much sooner"
-                              : "the gateways' batches arrive late");
-  }
-}
-
 void SequencerMember::run_periodic_work(MonotonicTime now) {
   if (now >= next_health_time_ && gateway_feed_.has_subscriptions()) {
     next_health_time_ = now + kHealthInterval;
@@ -365,14 +363,15 @@ void SequencerMember::run_periodic_work(MonotonicTime now) {
 
 Leader* SequencerMember::update_leader() {
   if (leader_ && (!raft_.is_leader() || leader_->get_term() != raft_.get_term())) {
-    spdlog::info("stepping down as the leader of term {}", leader_->get_term());
+    spdlog::info("stepping down as the leader of term {}, because {}", leader_->get_term(),
+                 raft_.get_resignation_reason());
     leader_->redirect_requests(get_hint());
     leader_.reset();
   }
   if (!leader_ && raft_.is_leader() && !is_installing_snapshot_) {
     spdlog::info("elected leader of term {}", raft_.get_term());
     ++counters_.won_election_count;
-    inbound_link_ = InboundLinkMonitor(context_.loop.get_time());
+    handover_.begin_term();
     leader_.emplace(LeaderDependencies{context_, settings_, raft_, history_, progress_, peers_,
                                        headroom_.get_location_votes(), counters_});
   }

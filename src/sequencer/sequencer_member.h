@@ -7,7 +7,6 @@
 
 #include "base/metrics.h"
 #include "sequencer/admission/headroom_exchange.h"
-#include "sequencer/admission/inbound_link_monitor.h"
 #include "sequencer/admission/stream_state_pager.h"
 #include "sequencer/feed/gateway_feed.h"
 #include "sequencer/feed/slice_feed.h"
@@ -15,7 +14,7 @@
 #include "sequencer/log/campaign_guard.h"
 #include "sequencer/log/log_trimmer.h"
 #include "sequencer/log/raft_driver.h"
-#include "sequencer/membership/round_trip_monitor.h"
+#include "sequencer/membership/handover_policy.h"
 
 namespace epochgraph {
 
@@ -49,9 +48,9 @@ class SequencerMember {
   void schedule_iteration();
   void schedule_wakeup(MonotonicTime time);
   void run_iteration();
-  // Resigns if this member leads over a slow link.
-  void check_links(MonotonicTime now);
   void run_periodic_work(MonotonicTime now);
+  // Sends the feed, and then the replies to probes, which may name its epochs.
+  void update_gateways();
   void maintain_caches();
   // Returns null unless this member leads the current term.
   Leader* update_leader();
@@ -97,9 +96,8 @@ class SequencerMember {
   LogTrimmer trimmer_;
   StreamStatePager stream_state_pager_;
   CampaignGuard campaign_guard_{raft_, history_, peers_, context_, context_.loop.get_time()};
-  RoundTripMonitor round_trips_{context_};
+  HandoverPolicy handover_{context_, raft_};
   std::optional<Leader> leader_;
-  InboundLinkMonitor inbound_link_{MonotonicTime()};  // Of the term of `leader_`.
 
   CatalogPtr adopted_catalog_;
   std::vector<ServerId> sequencers_;

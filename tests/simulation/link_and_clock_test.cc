@@ -13,7 +13,7 @@ constexpr std::uint64_t kMegabit = 125'000;
 
 class SingleFaultTest : public ClusterTestFixture {
  protected:
-  SingleFaultTest() {
+  explicit SingleFaultTest(const ClusterShape& shape = {}) : ClusterTestFixture(shape) {
     run_for(2s);
     submit_command(
         ExtendSchema{*parse_schema_json(make_schema_json({}, std::array{SchemaVersion()}))});
@@ -208,6 +208,64 @@ TEST_F(SingleFaultTest, LeaderWithASlowLinkHandsOver) {
   EXPECT_THAT(cluster.get_leaders(), testing::ElementsAre(testing::Ne(leader)));
   EXPECT_LT(max_age_ms, 1000);
   EXPECT_GT(fetch_status().streams.at(0).acknowledged_seq, last_seq - 100);
+}
+
+class HandoverTest : public SingleFaultTest {
+ protected:
+  HandoverTest() : SingleFaultTest({.sequencer_count = 5}) { std::erase(followers, leader); }
+
+  // 40 Mbit/s.
+  void send_events(Duration duration) {
+    for (Duration elapsed{}; elapsed < duration; elapsed += 10ms, run_for(10ms))
+      get_gateway().ingest_events(make_request(5, 10'000), [](const Result<StreamProgress>&) {});
+  }
+
+  // The member runs for 10 of each 93 ms.
+  void schedule_stalls(ServerId member) {
+    cluster.pause_server(member);
+    simulator.scheduler.schedule_task(83ms, [=, this] { cluster.resume_server(member); });
+    simulator.scheduler.schedule_task(93ms, [=, this] { schedule_stalls(member); });
+  }
+
+  const ServerId leader = cluster.get_leaders().at(0);
+  const std::uint64_t generation = get_gateway().get_follower().get_leader_generation();
+  std::vector<ServerId> followers = sequencers;
+};
+
+// CRASH-240. The followers that a quorum needs receive entries late, but answer heartbeats.
+TEST_F(HandoverTest, LeaderStaysIfOnlyItsFollowersAreSlow) {
+  simulator.network.get_link_delay = [&](ServerId, ServerId receiver) {
+    return std::count(followers.begin() + 1, followers.end(), receiver) > 0 ? 300ms : 0ms;
+  };
+  send_events(4s);
+  EXPECT_EQ(get_gateway().get_follower().get_leader_generation(), generation);
+}
+
+TEST_F(HandoverTest, LeaderWithASlowLinkChoosesAMemberThatIsNotStalled) {
+  for (std::size_t index = 0; index < 2; ++index) schedule_stalls(followers[index]);
+  run_for(2s);
+  simulator.network.set_bandwidth(leader, 50 * kMegabit);
+  send_events(2s);
+  EXPECT_THAT(cluster.get_leaders(),
+              testing::ElementsAre(testing::AnyOf(followers[2], followers[3])));
+}
+
+TEST_F(HandoverTest, SlowWinnerOfAnElectionHandsOverAtOnce) {
+  const ServerId slow = followers[0];
+  simulator.network.get_link_delay = [&](ServerId sender, ServerId receiver) {
+    return sender == slow || receiver == slow ? 25ms : 0ms;
+  };
+  run_for(4s);
+  simulator.network.message_filter = [&](ServerId sender, ServerId, MessageType type,
+                                         std::string_view) {
+    return type != MessageType::kRaftVoteRequest || sender == slow;
+  };
+  cluster.destroy_server(leader);
+  const auto is_slow_leading = [&] { return cluster.get_leaders() == std::vector{slow}; };
+  EXPECT_TRUE(simulator.scheduler.run_until(is_slow_leading, 5s));
+  simulator.network.message_filter = nullptr;
+  run_for(500ms);
+  EXPECT_THAT(cluster.get_leaders(), testing::ElementsAre(testing::Ne(slow)));
 }
 
 TEST_F(SingleFaultTest, GatewayIsUnreadyOnlyIfItAloneLosesPackets) {

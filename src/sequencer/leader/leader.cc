@@ -144,7 +144,6 @@ void Leader::raise_stored_version() {
 
 std::optional<MonotonicTime> Leader::run_pending_work() {
   const MonotonicTime now = context.loop.get_time();
-  if (now < time_expiry_) probes_.answer_probes(get_hint());
   update_follower_windows(now);
   if (const auto successor = choose_successor_by_memory(
           raft.get_log().get_voters(), [&](ServerId member) { return is_member_caught_up(member); },
@@ -199,6 +198,10 @@ std::optional<MonotonicTime> Leader::run_pending_work() {
   expire_requests(now);
   for (AddressedReply& reply : batches_.take_replies()) send_reply(std::move(reply));
   return next_seal_time;
+}
+
+void Leader::answer_probes() {
+  if (context.loop.get_time() < time_expiry_) probes_.answer_probes(get_hint());
 }
 
 void Leader::record_closed_epochs(MonotonicTime now) {

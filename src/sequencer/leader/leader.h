@@ -44,6 +44,8 @@ class Leader : private LeaderDependencies {
 
   // Does all work that is due. Returns the time of the next seal, if it waits for nothing else.
   std::optional<MonotonicTime> run_pending_work();
+  // Answers the probes that a quorum has confirmed.
+  void answer_probes();
   // Answers every waiting request with kNotLeader.
   void redirect_requests(const LeaderHint& hint);
 
