@@ -27,5 +27,5 @@ script with the hub peaked at 391 MiB resident, against 609 MiB in the report.
 
 ## Cost
 
-A restart near the memory limit is slower. Building the indexes of one list at a load still takes 32
+A restart near the memory limit is slower, though less so since [CRASH-241](CRASH-241-large-checkpoint-on-one-thread.md). Building the indexes of one list at a load still takes 32
 bytes per edge in one step, which the guard does not divide.
