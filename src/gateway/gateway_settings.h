@@ -28,7 +28,8 @@ struct GatewaySettings {
 
   void visit_settings(SettingVisitor& visitor) {
     visitor.visit("probe_interval_ms", probe_interval_ms,
-                  "Interval between freshness probes; age_ms overestimates by up to this much.");
+                  "Interval between freshness probes; age_ms overestimates by up to this much. It "
+                  "is at least 0.25 ms per gateway, up to half of leader_timeout_ms.");
     visitor.visit("leader_timeout_ms", leader_timeout_ms,
                   "Silence of the sequencer leader after which probes go to every member.");
     visitor.visit("max_ready_age_ms", max_ready_age_ms,

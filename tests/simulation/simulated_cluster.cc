@@ -51,6 +51,10 @@ SimulatedCluster::SimulatedCluster(Simulator& simulator, History& history,
       server.is_gateway |= server.is_storage;
     topology_ = catalog.topology;
   }
+  if (settings_.has_separate_hosts) {
+    for (ServerDescriptor& server : catalog.topology.servers) server.address = server.name + ":1";
+    topology_ = catalog.topology;
+  }
   if (settings_.has_paired_sequencers) {
     std::vector<ServerDescriptor>& servers = catalog.topology.servers;
     for (std::uint32_t index = 3; index < shape.sequencer_count; ++index)

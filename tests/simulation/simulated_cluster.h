@@ -20,6 +20,7 @@ struct ClusterSettings {
   GatewaySettings gateway;
   ClusterVersion initial_version = kNewestClusterVersion;
   bool has_colocated_gateways = false;  // Every storage server is also a gateway.
+  bool has_separate_hosts = false;      // Otherwise all addresses name one host.
   // Five or six sequencers are then in three failure domains, as on three hosts.
   bool has_paired_sequencers = false;
   std::int64_t max_worker_count = 0;        // Each process draws its own count.
@@ -44,6 +45,7 @@ class SimulatedCluster {
   bool is_running(ServerId id);
   // Null if the server is not running.
   Gateway* find_gateway(ServerId id);
+  const Sequencer& get_sequencer(ServerId id) const { return *sequencers_.at(id); }
   // Runs `call` with the front end of the worker that `connection_number` selects, or with
   // the main loop's if the server has no workers.
   void call_worker(ServerId id, std::size_t connection_number,

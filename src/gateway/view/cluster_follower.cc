@@ -10,6 +10,8 @@ namespace epochgraph {
 namespace {
 
 constexpr std::size_t kMaxPendingProbes = 1024;
+// Up to 200 gateways together send the leader at most 4,000 periodic probes per second.
+constexpr Duration kProbeIntervalPerGateway = 250us;
 
 }  // namespace
 
@@ -46,8 +48,16 @@ void ClusterFollower::run_tick() {
     subscribe_to_next_member();
   }
   publish_update();
-  context_.loop.start_timer(std::chrono::milliseconds(settings_.probe_interval_ms),
-                            [this] { run_tick(); });
+  context_.loop.start_timer(compute_probe_interval(), [this] { run_tick(); });
+}
+
+Duration ClusterFollower::compute_probe_interval() const {
+  const auto gateway_count =
+      std::ranges::count(get_topology().servers, true, &ServerDescriptor::is_gateway);
+  // Probes also detect the leader's silence.
+  return std::max<Duration>(settings_.probe_interval_ms * 1ms,
+                            std::min<Duration>(kProbeIntervalPerGateway * gateway_count,
+                                               settings_.leader_timeout_ms * 1ms / 2));
 }
 
 void ClusterFollower::request_probe() {

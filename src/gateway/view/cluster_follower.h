@@ -76,6 +76,7 @@ class ClusterFollower {
     return RelaySelector(settings_.leader_timeout_ms * 1ms);
   }
   void run_tick();
+  Duration compute_probe_interval() const;
   void request_probe();
   FreshnessProbe make_probe(bool is_periodic) const;
   void send_probe(bool is_periodic = false);

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "sequencer/feed/delivery_schedule.h"
+
 namespace epochgraph {
 namespace {
 
@@ -13,7 +15,7 @@ constexpr Duration kMinInterruption = 250ms;
 constexpr Duration kMaxInterruption = 1s;
 constexpr Duration kMaxCatchUpDuration = 2s;
 constexpr Duration kRateWindow = 1s;
-// A smaller backlog is applied within a few milliseconds.
+// A smaller backlog on one host is applied within a few milliseconds.
 constexpr std::uint64_t kMinBacklogBytes = std::uint64_t{512} << 10;
 // Fewer epochs in the window are separate requests, not a steady flow.
 constexpr raft::LogIndex kMinEpochCount = 5;
@@ -63,7 +65,11 @@ std::optional<CatchUpPacer::CatchUp> CatchUpPacer::plan_catch_up(std::uint64_t e
   const double rate =
       static_cast<double>(last.end_offset - history_.get_record(first_index).end_offset) /
       Seconds(kRateWindow).count();
-  if (epoch_count < kMinEpochCount || rate * Seconds(interruption).count() < kMinBacklogBytes) {
+  const Topology& topology = history_.get_catalog().topology;
+  const double host_share = std::min(1.0, static_cast<double>(count_colocated_replicas(topology)) /
+                                              static_cast<double>(topology.partitions.size()));
+  if (epoch_count < kMinEpochCount ||
+      host_share * rate * Seconds(interruption).count() < kMinBacklogBytes) {
     return std::nullopt;
   }
   const Duration duration = std::min(interruption * 100 / (percent - 100), kMaxCatchUpDuration);

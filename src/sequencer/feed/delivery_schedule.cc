@@ -10,15 +10,31 @@ namespace {
 // Bounds the added staleness.
 constexpr Duration kMaxDelay = 30ms;
 
+std::string_view get_host(const ServerDescriptor& server) {
+  return std::string_view(server.address).substr(0, server.address.rfind(':'));
+}
+
 }  // namespace
+
+std::int64_t count_colocated_replicas(const Topology& topology) {
+  std::map<std::string_view, std::int64_t> replica_counts_by_host;
+  std::int64_t max_replica_count = 1;
+  for (const PartitionPlacement& placement : topology.partitions) {
+    for (const ServerId replica : placement.replicas) {
+      if (const ServerDescriptor* server = topology.find_server(replica))
+        max_replica_count =
+            std::max(max_replica_count, ++replica_counts_by_host[get_host(*server)]);
+    }
+  }
+  return max_replica_count;
+}
 
 std::int64_t count_colocated_storage_servers(const Topology& topology) {
   std::map<std::string_view, std::int64_t> server_counts_by_host;
   std::int64_t max_server_count = 1;
   for (const ServerDescriptor& server : topology.servers) {
     if (!server.is_storage) continue;
-    const auto host = std::string_view(server.address).substr(0, server.address.rfind(':'));
-    max_server_count = std::max(max_server_count, ++server_counts_by_host[host]);
+    max_server_count = std::max(max_server_count, ++server_counts_by_host[get_host(server)]);
   }
   return max_server_count;
 }

@@ -13,6 +13,8 @@ namespace epochgraph {
 
 // The largest number of storage servers on one host; at least 1.
 std::int64_t count_colocated_storage_servers(const Topology& topology);
+// The largest number of replicas on one host; at least 1.
+std::int64_t count_colocated_replicas(const Topology& topology);
 
 class DeliverySchedule {
  public:

@@ -9,7 +9,10 @@ namespace epochgraph {
 namespace {
 
 constexpr Duration kHeartbeatInterval = 90ms;
-constexpr Duration kMaxUpdateDelay = 20ms;
+// An update that no query can read yet waits for one that it can: at least this long, and longer if
+// it would go to many gateways.
+constexpr Duration kMinUpdateDelay = 20ms;
+constexpr Duration kUpdateDelayPerGateway = 500us;
 constexpr std::size_t kMaxQueuedBytes = std::size_t{4} << 20;
 // Of epochs and stream positions in one update.
 constexpr std::size_t kMaxItemCount = 50'000;
@@ -53,7 +56,10 @@ bool GatewayFeed::is_update_due(const Subscription& subscription, Epoch closed_e
   }
   const bool has_change =
       subscription.epoch != history_.get_last_epoch() || subscription.closed_epoch != closed_epoch;
-  const Duration max_delay = is_save_pending ? kMaxUpdateDelay : Duration();
+  const Duration max_delay =
+      is_save_pending ? std::clamp<Duration>(kUpdateDelayPerGateway * std::ssize(subscriptions_),
+                                             kMinUpdateDelay, kHeartbeatInterval)
+                      : Duration();
   return context_.loop.get_time() >=
          subscription.send_time + (has_change ? max_delay : kHeartbeatInterval);
 }

@@ -34,8 +34,9 @@ constexpr std::uint64_t kQueuedRunCount = 2;
 // Ownership: its pending tasks keep it alive. `reader_` and `loader_` belong to their tasks.
 class CheckpointLoad : public std::enable_shared_from_this<CheckpointLoad> {
  public:
-  CheckpointLoad(StorageContext& context, std::string path, const CheckpointLoader::Options& options,
-                 Task on_wait, CheckpointLoadHandler handler)
+  CheckpointLoad(StorageContext& context, std::string path,
+                 const CheckpointLoader::Options& options, Task on_wait,
+                 CheckpointLoadHandler handler)
       : context_(context),
         loop_(context.loop),
         reader_(context.file_system, std::move(path)),
