@@ -4,6 +4,7 @@
 
 #include "gateway/view/cluster_follower.h"
 #include "model/schema_json.h"
+#include "raft/messages.h"
 #include "tests/simulation/cluster_test_fixture.h"
 
 namespace epochgraph::simulation {
@@ -248,6 +249,25 @@ TEST_F(HandoverTest, LeaderWithASlowLinkChoosesAMemberThatIsNotStalled) {
   send_events(2s);
   EXPECT_THAT(cluster.get_leaders(),
               testing::ElementsAre(testing::AnyOf(followers[2], followers[3])));
+}
+
+TEST_F(HandoverTest, LeaderWithASlowLinkChoosesAMemberThatIsCloseToAMajority) {
+  simulator.network.get_link_delay = [&](ServerId sender, ServerId receiver) {
+    const bool is_distant = sender == followers[0] || receiver == followers[0];
+    return is_distant && sender != leader && receiver != leader ? 10ms : 0ms;
+  };
+  run_for(2s);
+  simulator.network.set_bandwidth(leader, 50 * kMegabit);
+  std::optional<ServerId> successor;
+  simulator.network.message_filter = [&](ServerId, ServerId, MessageType type,
+                                         std::string_view payload) {
+    if (type == MessageType::kRaftResignation && !successor)
+      successor = decode_from_string<raft::Resignation>(payload)->successor;
+    return true;
+  };
+  send_events(1s);
+  simulator.network.message_filter = nullptr;
+  EXPECT_THAT(successor, testing::Optional(testing::Ne(followers[0])));
 }
 
 TEST_F(HandoverTest, SlowWinnerOfAnElectionHandsOverAtOnce) {
