@@ -1,10 +1,10 @@
-# CRASH-83: queries time out while the partial aggregates of hubs are built (open)
+# CRASH-83: queries time out while the partial aggregates of hubs are built
 
 **Found by** [one partition at full size](../design/checkpoint-write-ratio.md#full-size): 23,405 and 8,990 checkouts failed in two runs at 1,667 a second, and half of them on a merchant with 100 million edges.
 
 ## Cause
 
-Only reads build [tiles](../design/partial-aggregates.md). A replica without them scans a list about twice for each shape, and then builds them, in time proportional to the edges in the window.
+In 0.3.0, only reads build [tiles](../design/partial-aggregates.md). A replica without them scans a list about twice for each shape, and then builds them, in time proportional to the edges in the window.
 The build keeps its progress across timeouts, so it ends. Until then, the reads of a large hub exceed their timeout.
 
 Each such read gets 128 slices in the queue of short reads, and then shares the background's 20% of a thread (`slice_scheduler.cc`). Other reads of several slices wait in the same queue,
@@ -54,14 +54,12 @@ The first run on that merchant failed for longer than that, so it may have a fur
 - No error named a limit of memory, edges or steps.
 - A split was not tested: no hub was split in these runs, even with `hub_split_degree` below its degree.
 
-## Open
+## Fix
 
-It was found after the last source change of 0.3.0. Options, none of them measured:
+Storage servers [build and keep the aggregates of the query sets in the background](../design/aggregate-builds.md), and keep those of recent other queries. That page has the options, the measurements and what remains.
 
-- Move a read to the background as soon as it builds tiles or waits for a build, so that it delays no other query.
-- Let a build continue without its reads, with more than the background's share.
-- Size the change log by the cost of the rebuild, without the limit of 16 MiB.
+The limit of the change log may be the further cause on 100 million edges: a window is built at one epoch, and starts again if the log overflows meanwhile. That is an inference from the code. The limit now grows with the list.
 
-Until then, send the queries for the largest hubs repeatedly, or with a long timeout, before the traffic starts.
+**Cost.** `/readyz`, a bulk load and a `PUT` of new queries wait for the build. Every replica holds the aggregates of all long lists, whether or not they are read. Cluster version 5 has two new messages.
 
-**Test.** The expected failure in `tests/known_bugs/test_cold_aggregates.py` shows the scan after a restart. Whether a read also exceeds its timeout depends on the machine, and needs millions of edges.
+**Test.** `tests/cluster/queries/test_aggregate_builds.py` and `src/storage/aggregates/aggregate_builder_test.cc`.

@@ -1,5 +1,7 @@
 # Keeping the aggregates of the other replicas ready
 
+The aggregates of stored query sets were later [built in the background](aggregate-builds.md).
+
 ## Problem
 
 Only reads build [tiles](partial-aggregates.md) and [sliding windows](sliding-distinct-counts.md), and a gateway reads one replica of each partition. If that replica fails,

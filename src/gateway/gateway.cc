@@ -6,6 +6,7 @@
 #include "gateway/ingest/stream_state_reader.h"
 #include "gateway/load/load_coordinator.h"
 #include "gateway/query/partition_exporter.h"
+#include "gateway/scorer/aggregate_monitor.h"
 #include "gateway/scorer/request_event_submitter.h"
 #include "gateway/scorer/statistics_collector.h"
 #include "gateway/shared_gateway_state.h"
@@ -39,7 +40,8 @@ struct Gateway::Components {
   ViewWaiters waiters{context.loop, view};
   LeaderSubmitter submitter{context, follower};
   CommandRunner commands{context.loop, follower, waiters, submitter};
-  LoadCoordinator loads{context, settings, view, waiters, submitter, commands};
+  AggregateMonitor aggregates{context, view, shared.cold_replicas};
+  LoadCoordinator loads{context, settings, view, waiters, submitter, commands, aggregates};
   Ingester ingester{context.loop, settings,   follower, waiters,
                     submitter,    dispatcher, metrics,  context.memory};
   RequestEventSubmitter event_submitter{context.loop, settings,   view,
@@ -195,6 +197,8 @@ StatisticsCollector& Gateway::get_statistics_collector() {
   return components_->statistics_collector;
 }
 
+AggregateMonitor& Gateway::get_aggregate_monitor() { return components_->aggregates; }
+
 void Gateway::export_partition(PartitionId partition, Epoch epoch, std::string cursor,
                                Duration timeout,
                                absl::AnyInvocable<void(Result<std::string>)> callback) {
@@ -269,6 +273,10 @@ Status Gateway::check_readiness() const {
   RETURN_IF_ERROR(check_restore_is_complete(timeline));
   if (components_->shared.connecting_count.get_total() > 0) {
     return make_error(ErrorCode::kUnavailable, "this gateway is connecting to the storage nodes");
+  }
+  if (components_->aggregates.is_delaying_readiness()) {
+    return make_error(ErrorCode::kUnavailable,
+                      "the storage nodes are building the aggregates of the query sets");
   }
   // When a stall ends, the closed epoch is old until the log records the close of the durable one.
   const Epoch epoch =

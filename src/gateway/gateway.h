@@ -25,6 +25,7 @@
 
 namespace epochgraph {
 
+class AggregateMonitor;
 class ClusterFollower;
 class CommandRunner;
 class EpochTimeline;
@@ -65,6 +66,7 @@ class Gateway {
   // Ends the request with kCancelled. Reports false if no such request is running.
   void cancel_query(std::uint64_t id, absl::AnyInvocable<void(bool)> callback);
   StatisticsCollector& get_statistics_collector();
+  AggregateMonitor& get_aggregate_monitor();
 
   // One page of a backup, in model/export_format.h. `epoch` is closed, and retained or leased.
   void export_partition(PartitionId partition, Epoch epoch, std::string cursor, Duration timeout,

@@ -25,6 +25,7 @@ struct QueryFrontend::Components {
   StorageConnector connector{context, view};
   SharedCounter connecting_count;
   std::uint64_t server_delays_version = 0;
+  std::uint64_t cold_replicas_version = 0;
   absl::AnyInvocable<void(ServerId, ServerReport)> report_handler;
 
   Components(const ServerContext& server_context, const GatewaySettings& gateway_settings,
@@ -43,6 +44,9 @@ QueryFrontend::QueryFrontend(const ServerContext& context, const GatewaySettings
   parts.connecting_count.share_total_with(shared.connecting_count);
   parts.connecting_count.add_amount(1);
   view.add_listener([&parts] {
+    if (const auto cold =
+            parts.shared.cold_replicas.read_changed_replicas(parts.cold_replicas_version))
+      parts.dispatcher.set_building_replicas(*cold);
     if (parts.connector.is_finished())
       parts.connecting_count.add_amount(-parts.connecting_count.get_own_amount());
     if (auto delays = parts.shared.server_delays.fetch_newer_delays(parts.server_delays_version))

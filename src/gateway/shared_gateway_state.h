@@ -8,6 +8,7 @@
 
 #include "gateway/query/server_delays.h"
 #include "gateway/query/shared_query_load.h"
+#include "gateway/scorer/cold_replicas.h"
 #include "gateway/status/cluster_status.h"
 #include "gateway/view/uncommitted_epoch.h"
 #include "gateway/view/view_publisher.h"
@@ -27,6 +28,7 @@ struct SharedGatewayState {
   UncommittedEpoch& uncommitted_epoch;
   SharedQueryLoad query_load;
   SharedServerDelays server_delays;
+  SharedColdReplicas cold_replicas;
   // The front ends whose StorageConnector has not finished.
   SharedCounter connecting_count;
   std::vector<QueryFrontend*> frontends;             // The main loop's is first.

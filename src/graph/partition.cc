@@ -99,7 +99,7 @@ bool Partition::has_maintenance_work(const MaintenanceLimits& limits) const {
   return store.has_expired_versions() || components_->builder.has_work(limits) ||
          components_->sweeper.has_work(limits) || components_->compactor.has_work() ||
          components_->schema_purger.has_work(limits) || store.has_expired_index_entries() ||
-         (limits.spare_bytes == 0 &&
+         (limits.discards_caches() &&
           (store.partials.get_byte_count() > 0 || store.sliding_windows.has_windows()));
 }
 
@@ -109,7 +109,7 @@ void Partition::run_maintenance_step(WorkBudget budget, const MaintenanceLimits&
   budget = std::max<WorkBudget>(budget, 1);
   store.free_expired_versions(budget);
   store.erase_expired_index_entries(budget);
-  if (limits.spare_bytes == 0) {
+  if (limits.discards_caches()) {
     store.sliding_windows.clear();
     store.partials.discard_lists(store, budget);
   }
@@ -195,9 +195,19 @@ std::uint64_t Partition::estimate_checkpoint_bytes() const {
   return get_graph_used_bytes() - components_->store.arena.get_derived_bytes();
 }
 
-void Partition::limit_cache_growth(std::uint64_t byte_count) {
-  components_->store.partials.limit_growth(byte_count);
-  components_->store.sliding_windows.limit_growth(byte_count);
+void Partition::limit_cache_growth(std::uint64_t byte_count, std::uint64_t long_list_byte_count) {
+  components_->store.partials.limit_growth(byte_count, long_list_byte_count);
+  components_->store.sliding_windows.limit_growth(byte_count, long_list_byte_count);
+}
+
+std::uint64_t Partition::get_cache_bytes() const {
+  const Store& store = components_->store;
+  return store.partials.get_byte_count() + store.sliding_windows.get_byte_count();
+}
+
+std::vector<std::uint64_t> Partition::take_changed_incarnations() {
+  const auto incarnations = components_->store.partials.take_changed_incarnations();
+  return {incarnations.begin(), incarnations.end()};
 }
 
 PartitionStatistics Partition::get_statistics() const {

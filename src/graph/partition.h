@@ -140,7 +140,12 @@ class Partition {
 
   PartitionStatistics get_statistics() const;
   // Bounds the further memory of partial aggregates. It needs no latch.
-  void limit_cache_growth(std::uint64_t byte_count);
+  void limit_cache_growth(std::uint64_t byte_count, std::uint64_t long_list_byte_count = 0);
+  // The size of the partial aggregates and sliding windows. It needs no latch.
+  std::uint64_t get_cache_bytes() const;
+  // In ascending order, each BackgroundBuild::incarnation with a list whose log has received many
+  // changes since the last call. Any thread may call it, without the latch.
+  std::vector<std::uint64_t> take_changed_incarnations();
   // PartitionStatistics::graph_used_bytes, in constant time.
   std::uint64_t get_graph_used_bytes() const;
   // That without the branches and indexes of lists, which bounds the graph's part of a checkpoint.

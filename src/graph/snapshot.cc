@@ -7,6 +7,7 @@
 #include "graph/adjacency/edge_scanner.h"
 #include "graph/apply/prefetcher.h"
 #include "graph/nodes/node_prefilter.h"
+#include "graph/partials/background_build.h"
 #include "graph/partials/edge_folder.h"
 #include "graph/partials/folding_scan.h"
 #include "graph/store.h"
@@ -262,13 +263,14 @@ void Snapshot::scan_edges(const EdgeScan& scan, ScanCursor& cursor, WorkBudget& 
   EdgeKey position = scan.is_descending ? kMaxEdgeKey : kMinEdgeKey;
   if (cursor.state != ScanCursor::State::kStart) position = std::bit_cast<EdgeKey>(cursor.position);
   const AdjacencyList* list = record != nullptr ? record->find_list(scan.list) : nullptr;
-  const bool is_done =
-      list == nullptr || (scan.folder != nullptr && list->row_count >= scan.folder->min_row_count
-                              ? scan_with_folder(*store_, *state_, *record, *list, scan,
-                                                 cursor.state != ScanCursor::State::kStart,
-                                                 position, budget, visitor, block_visitor)
-                              : EdgeScanner(*store_, *state_, *record, scan, block_visitor)
-                                    .scan_tree(list->tree, position, budget, visitor));
+  const bool is_folded =
+      list != nullptr && scan.folder != nullptr && list->row_count >= scan.folder->min_row_count;
+  const bool is_done = list == nullptr || (thread_background_build != nullptr && !is_folded) ||
+                       (is_folded ? scan_with_folder(*store_, *state_, *record, *list, scan,
+                                                     cursor.state != ScanCursor::State::kStart,
+                                                     position, budget, visitor, block_visitor)
+                                  : EdgeScanner(*store_, *state_, *record, scan, block_visitor)
+                                        .scan_tree(list->tree, position, budget, visitor));
   cursor = {is_done ? ScanCursor::State::kDone : ScanCursor::State::kInTable,
             std::bit_cast<CursorWords>(position),
             store_->get_edge_order(scan.list.edge_type, *state_), cursor.caller_flags};

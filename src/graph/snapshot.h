@@ -10,6 +10,7 @@
 
 #include <cstdint>
 #include <span>
+#include <vector>
 
 #include "base/ids.h"
 #include "base/time.h"
@@ -28,6 +29,8 @@ struct Store;
 
 struct DistinctCount;
 struct DistinctOptions;
+struct LongList;
+struct LongListCursor;
 class Snapshot;
 struct Suppression;
 struct SuppressionTime;
@@ -166,6 +169,11 @@ class Snapshot {
 
   // A constant-time estimate, from the latest state and including entries that await their purge.
   std::uint64_t estimate_degree(const NodeKey& key, const AdjacencyKey& list) const;
+
+  // Appends the lists of the nodes and fragments of `label` that have `min_block_count` full blocks
+  // in the latest state, some of them possibly twice. Returns true once it has visited all nodes.
+  bool find_long_lists(LabelId label, std::size_t min_block_count, LongListCursor& cursor,
+                       WorkBudget& budget, std::vector<LongList>& lists) const;
 
   // From a sample of the latest values of `property`, which is no string, in the list of `scan`.
   ValueDistribution estimate_distribution(const EdgeScan& scan, PropertyId property) const;

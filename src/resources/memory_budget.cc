@@ -49,6 +49,7 @@ constexpr auto kConsumers = std::to_array<ConsumerDefinition>({
     {"sequencer_caches", ConsumerKind::kState},
     {"stream_states", ConsumerKind::kState},
     {"graph", ConsumerKind::kState},
+    {"aggregates", ConsumerKind::kState},
     {"replica_loads", ConsumerKind::kRequests},
 });
 static_assert(kConsumers.size() == kMemoryConsumerCount);

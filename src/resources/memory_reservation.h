@@ -13,11 +13,11 @@ class MemoryBudget;
 // Each priority leaves a floor of the available memory unused, so earlier ones are refused first.
 // R is the reserve (compute_memory_reserve).
 enum class MemoryPriority : std::uint8_t {
-  kCache,           // 5/4 R: recomputable caches
+  kCache,           // 5/4 R: recomputable caches of short lists
   kMaintenance,     // 9/8 R: builds of indexes and fragments, early purges
   kUpsert,          // R: upserts that the sequencers admit
-  kColocatedEpoch,  // 7/8 R: kDeferrable epochs in a process that is also a sequencer
-  kLogCache,        // 3/4 R: the sequencer's caches at their full size
+  kColocatedEpoch,  // 7/8 R: kDeferrable epochs beside a sequencer, caches of long lists
+  kLogCache,        // 3/4 R: the sequencer's caches at their full size, any cache of a list
   kDeferrable,      // R/2: indexes at a restart, and upserts that can close without this replica
   kQuery,           // An eighth of the limit, at most 128 MiB, so queries continue on a full node
   kDelete,          // R/4: deletes that the sequencers admit
@@ -42,6 +42,7 @@ enum class MemoryConsumer : std::uint8_t {
   kSequencerCaches,
   kStreamStates,
   kGraph,
+  kAggregates,
   kReplicaLoads,
 };
 inline constexpr std::size_t kMemoryConsumerCount =

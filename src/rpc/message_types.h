@@ -98,6 +98,8 @@
   X(kReplyRouteAnnouncement, 106)                                                       \
   X(kDelayProbe, 108)                                                                   \
   X(kDelayProbeReply, 109)                                                              \
+  X(kAggregateRequest, 110)                                                             \
+  X(kAggregateReport, 111)                                                              \
   X(kRunDelivery, 112)                                                                  \
   X(kRunReceipt, 113)                                                                   \
   X(kLoadReportRequest, 114)                                                            \

@@ -49,7 +49,13 @@ MaintenanceLimits MemoryGuard::get_maintenance_limits(std::size_t replica_count)
       .may_purge_early = spare_bytes > 0 ||
                          (is_epoch_waiting_ && budget_.get_spare_bytes(MemoryPriority::kPurge) > 0),
       .max_purge_duration_ms = max_purge_duration_ms_,
-      .cache_bytes = budget_.get_spare_bytes(MemoryPriority::kCache) / share_count};
+      .cache_bytes = budget_.get_spare_bytes(MemoryPriority::kCache) / share_count,
+      // Upserts stop first, but no epoch that the sequencers have admitted waits for a cache.
+      .long_list_cache_bytes =
+          is_epoch_waiting_
+              ? 0
+              : budget_.get_spare_bytes(MemoryPriority::kColocatedEpoch) / share_count,
+      .keeps_caches = !is_epoch_waiting_ && budget_.get_spare_bytes(MemoryPriority::kLogCache) > 0};
 }
 
 }  // namespace epochgraph::storage

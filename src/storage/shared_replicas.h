@@ -10,6 +10,7 @@
 #include <mutex>
 #include <vector>
 
+#include "graph/partials/warming_schedule.h"
 #include "io/event_loop.h"
 #include "storage/reads/reply_routes.h"
 #include "storage/reads/scan_thread_limit.h"
@@ -31,12 +32,17 @@ struct ReplicaDirectory {
 class SharedReplicas {
  public:
   using LaggingHandler = absl::AnyInvocable<void(PartitionId)>;
+  // Also receives the sub-request, with its query text.
+  using AggregateUseHandler = absl::AnyInvocable<void(const AggregateUse&, std::string)>;
   static constexpr Epoch kNoPin{~std::uint64_t{0}};
 
   // `on_lagging` receives a partition for whose next epochs a read has waited in vain.
   SharedReplicas(EventLoop& main_loop, LaggingHandler on_lagging)
       : main_loop_(main_loop), on_lagging_(std::move(on_lagging)) {}
 
+  void set_aggregate_use_handler(AggregateUseHandler handler) {
+    on_aggregate_use_ = std::move(handler);
+  }
   // `replica` is null if the partition's replica was dropped.
   void publish_replica(PartitionId partition, ReplicaPtr replica);
   void publish_hosted_partitions(std::vector<PartitionId> partitions);
@@ -67,6 +73,7 @@ class SharedReplicas {
 
   EventLoop& main_loop_;
   LaggingHandler on_lagging_;
+  AggregateUseHandler on_aggregate_use_;
   ReplyRoutes reply_routes_;
   ScanThreadLimit scan_thread_limit_;
   std::mutex mutex_;

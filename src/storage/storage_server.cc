@@ -7,6 +7,7 @@
 #include "resources/resource_sampler.h"
 #include "rpc/delay_meter.h"
 #include "rpc/dispute_messages.h"
+#include "storage/aggregates/aggregate_builder.h"
 #include "storage/capacity_reporter.h"
 #include "storage/log/digest_producer.h"
 #include "storage/log/hub_service.h"
@@ -70,6 +71,7 @@ class StorageServer::Components final : private StorageEvents {
     register_read_handlers();
     register_log_handlers();
     hubs_.start_service();
+    aggregates_.start_service();
     register_transfer_handlers();
     loads_.register_handlers();
     reporter_.report_changes();
@@ -80,6 +82,7 @@ class StorageServer::Components final : private StorageEvents {
   void collect_metrics(MetricSamples& samples) const {
     context_.metrics.append_samples(samples);
     replica_set_.append_samples(samples);
+    aggregates_.append_samples(samples);
     collect_waiting_work(samples);
     samples.push_back({"storage_wal_bytes", "Size of the WAL's records on the disk.",
                        MetricType::kGauge, static_cast<double>(wal_ ? wal_->get_byte_count() : 0)});
@@ -183,12 +186,15 @@ class StorageServer::Components final : private StorageEvents {
   ResourceSampler::SampleHandler begin_resource_sample() {
     std::optional<Epoch> measured_epoch;
     std::uint64_t graph_bytes = 0;
+    std::uint64_t aggregate_bytes = 0;
     for (const auto& [partition, replica] : replica_set_.get_replicas()) {
       const Epoch epoch = replica->get_durable_epoch();
       measured_epoch = std::min(measured_epoch.value_or(epoch), epoch);
       graph_bytes += replica->lock_partition()->get_graph_used_bytes();
+      aggregate_bytes += replica->get_partition().get_cache_bytes();
     }
     graph_reservation_.set_held_bytes(graph_bytes);
+    aggregate_reservation_.set_held_bytes(aggregate_bytes);
     const bool is_loading = !recovery_.has_published_replicas();
     return [this, measured_epoch, is_loading](const MemoryUsage& usage) {
       capacity_.update_claim();
@@ -272,6 +278,7 @@ class StorageServer::Components final : private StorageEvents {
   ProgressReporter reporter_;
   CapacityReporter capacity_{context_, hosting_, replica_set_};
   HubService hubs_{context_, hosting_, replica_set_};
+  AggregateBuilder aggregates_{context_, hosting_, replica_set_};
   DigestProducer digests_{context_.loop, replica_set_,
                           [this](const ReplicaDigest& digest) { reporter_.record_digest(digest); }};
   IndexScrubber scrubber_{context_.loop, replica_set_};
@@ -286,6 +293,7 @@ class StorageServer::Components final : private StorageEvents {
   std::optional<ReplicaManager> manager_;
   ResourceSampler sampler_;
   MemoryReservation graph_reservation_{context_.memory, MemoryConsumer::kGraph};
+  MemoryReservation aggregate_reservation_{context_.memory, MemoryConsumer::kAggregates};
   OwnedTimer periodic_timer_;
   DelayMeter delay_meter_{context_.loop};
   bool is_progress_deferred_ = false;

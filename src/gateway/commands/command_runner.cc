@@ -27,6 +27,7 @@ struct CommandRunner::Run {
   // The newest epoch when the current attempt started, and the history of the subject in it.
   Epoch checked_epoch;
   std::optional<std::string> checked_history;
+  bool has_prepared_servers = false;
 };
 
 CommandRunner::CommandRunner(EventLoop& loop, ClusterFollower& follower, ViewWaiters& waiters,
@@ -145,6 +146,14 @@ void CommandRunner::submit_after_check(const RunPtr& run, PreparedCommand prepar
 }
 
 void CommandRunner::submit_steps(const RunPtr& run, PreparedCommand prepared) {
+  // A repetition would give each attempt as long to conflict again.
+  if (prepared.prepare_servers && !std::exchange(run->has_prepared_servers, true)) {
+    auto prepare_servers = std::move(prepared.prepare_servers);
+    return prepare_servers(
+        run->deadline, [this, run, prepared = std::move(prepared)](const Status& status) mutable {
+          status ? submit_steps(run, std::move(prepared)) : run->finish(status.get_error());
+        });
+  }
   if (!prepared.first_step) return submit_command(run, std::move(prepared.command));
   submitter_.submit_command(
       *std::move(prepared.first_step), run->deadline,

@@ -20,6 +20,8 @@ struct PreparedCommand {
   // Committed before `command`, without the condition. The leader must refuse a late copy of it by
   // its contents.
   std::optional<Command> first_step;
+  // Optional. Runs after `check`, and reports before its argument, the command's deadline.
+  absl::AnyInvocable<void(MonotonicTime, StatusCallback)> prepare_servers;
 };
 
 struct CommandRequest {

@@ -4,6 +4,7 @@
 
 #include "base/text.h"
 #include "gateway/deadline.h"
+#include "gateway/scorer/aggregate_monitor.h"
 
 namespace epochgraph {
 namespace {
@@ -17,12 +18,14 @@ constexpr Duration kRenewalInterval = 1s;
 
 LoadCoordinator::LoadCoordinator(const ServerContext& context, const GatewaySettings& settings,
                                  const ClusterView& view, ViewWaiters& waiters,
-                                 LeaderSubmitter& submitter, CommandRunner& commands)
+                                 LeaderSubmitter& submitter, CommandRunner& commands,
+                                 const AggregateMonitor& aggregates)
     : context_(context),
       view_(view),
       waiters_(waiters),
       submitter_(submitter),
       commands_(commands),
+      aggregates_(aggregates),
       sender_(context, settings, view, std::bind_front(&LoadCoordinator::submit_change, this)) {
   sender_.register_handlers();
   context.messenger.register_handler<LoadReport>([this](ServerId server, LoadReport&& report) {
@@ -225,7 +228,12 @@ void LoadCoordinator::report_status(MonotonicTime deadline, Callback<LoadStatus>
 }
 
 LoadSummary LoadCoordinator::summarize_reports(const LoadReports& reports) const {
-  return summarize_load(*get_catalog(), view_.get_timeline().get_saved_epoch(), reports);
+  LoadSummary summary =
+      summarize_load(*get_catalog(), view_.get_timeline().get_saved_epoch(), reports);
+  LoadStatus& status = summary.status;
+  if (status.phase == LoadPhase::kCommitted && aggregates_.is_delaying_load(status.commit_epoch))
+    status.phase = LoadPhase::kCommitting;
+  return summary;
 }
 
 void LoadCoordinator::gather_reports(bool includes_runs, MonotonicTime deadline,

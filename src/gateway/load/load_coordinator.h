@@ -13,6 +13,8 @@
 
 namespace epochgraph {
 
+class AggregateMonitor;
+
 class LoadCoordinator {
  public:
   template <typename T>
@@ -20,7 +22,7 @@ class LoadCoordinator {
 
   LoadCoordinator(const ServerContext& context, const GatewaySettings& settings,
                   const ClusterView& view, ViewWaiters& waiters, LeaderSubmitter& submitter,
-                  CommandRunner& commands);
+                  CommandRunner& commands, const AggregateMonitor& aggregates);
 
   void begin_load(LoadRequest request, const ClientCommand& client, Callback<LoadStatus> callback);
   // These three steps fail for a load that has begun after the epoch of `client`.
@@ -67,6 +69,7 @@ class LoadCoordinator {
   ViewWaiters& waiters_;
   LeaderSubmitter& submitter_;
   CommandRunner& commands_;
+  const AggregateMonitor& aggregates_;
   RunSender sender_;
   std::map<std::uint64_t, ReportRound> rounds_;
   MonotonicTime next_renewal_time_ = MonotonicTime::min();

@@ -86,6 +86,9 @@ class ReadDispatcher {
   // How late the last periodic check ran.
   Duration get_loop_delay() const { return loop_delay_; }
   Duration get_hedge_delay() const { return hedge_policy_.get_delay(); }
+  void set_building_replicas(std::span<const std::pair<PartitionId, ServerId>> replicas) {
+    selector_.set_building_replicas(replicas);
+  }
 
  private:
   enum class AttemptState : std::uint8_t {

@@ -90,7 +90,8 @@ void ReplicaSelector::set_server_delays(const ServerDelays& delays,
     std::optional<Duration> min_delay;
     for (const Replica& replica : replicas) {
       const std::optional<Duration> delay = get_delay(replica.server);
-      if (!delay || replica.is_impaired || now < replica.cold_end_time) continue;
+      if (!delay || replica.is_impaired || replica.is_building || now < replica.cold_end_time)
+        continue;
       // A report does not show the queue of the reads that have moved to its server.
       const Duration loaded_delay = std::max(*delay, get_latency(replica.server) - own_delay);
       min_delay = std::min(loaded_delay, min_delay.value_or(loaded_delay));
@@ -104,6 +105,18 @@ void ReplicaSelector::set_server_delays(const ServerDelays& delays,
       if (*delay - *min_delay > (was_slow ? tolerance / 2 : tolerance))
         replica.excess_delay = *delay - *min_delay;
     }
+  }
+}
+
+void ReplicaSelector::set_building_replicas(
+    std::span<const std::pair<PartitionId, ServerId>> replicas) {
+  for (auto& partition : partitions_) {
+    for (Replica& replica : partition) replica.is_building = false;
+  }
+  for (const auto& [partition, server] : replicas) {
+    if (partition.value >= partitions_.size()) continue;
+    for (Replica& replica : partitions_[partition.value])
+      replica.is_building |= replica.server == server;
   }
 }
 
@@ -123,15 +136,15 @@ std::optional<ServerId> ReplicaSelector::select_replica(
     PartitionId partition, absl::FunctionRef<bool(ServerId)> is_eligible) const {
   const auto get_rank = [&](const Replica& replica) {
     const bool has_fault = replica.is_impaired || replica.is_avoided;
-    return std::tuple(replica.is_impaired, replica.is_avoided,
+    return std::tuple(replica.is_impaired, replica.is_avoided, replica.is_building,
                       has_fault ? replica.failure_time : MonotonicTime(), is_remote(replica.server),
                       replica.excess_delay);
   };
   const Replica* best = nullptr;
   for (const Replica& replica : partitions_[partition.value]) {
     if (!is_eligible(replica.server)) continue;
-    if (!replica.is_avoided && !replica.is_impaired && replica.excess_delay == Duration() &&
-        !is_remote(replica.server)) {
+    if (!replica.is_avoided && !replica.is_impaired && !replica.is_building &&
+        replica.excess_delay == Duration() && !is_remote(replica.server)) {
       return replica.server;
     }
     if (best == nullptr || get_rank(replica) < get_rank(*best)) best = &replica;

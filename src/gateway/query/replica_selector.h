@@ -34,6 +34,8 @@ class ReplicaSelector {
   // `get_latency` returns the mean latency of this gateway's recent reads on a server, or zero.
   void set_server_delays(const ServerDelays& delays,
                          absl::FunctionRef<Duration(ServerId)> get_latency, MonotonicTime now);
+  // These lack the aggregates of the stored query sets, so they come after the other healthy ones.
+  void set_building_replicas(std::span<const std::pair<PartitionId, ServerId>> replicas);
 
   std::size_t get_replica_count(PartitionId partition) const {
     return partitions_[partition.value].size();
@@ -74,6 +76,7 @@ class ReplicaSelector {
     bool is_impaired = false;  // According to the sequencers.
     bool is_avoided = false;   // According to this gateway's own reads.
     Duration excess_delay{};   // Over the fastest replica; zero if it is within the tolerance.
+    bool is_building = false;
     std::optional<MonotonicTime> outage_start_time;  // While it is down or recovering.
     MonotonicTime cold_end_time;
     MonotonicTime failure_time;

@@ -7,6 +7,7 @@
 
 #include "base/text.h"
 #include "gateway/commands/command_runner.h"
+#include "gateway/scorer/aggregate_monitor.h"
 #include "gateway/view/epoch_timeline.h"
 #include "query/planner/planner.h"
 #include "query/planner/property_reads.h"
@@ -82,6 +83,25 @@ Status compile_query_set(const QuerySet& set, const CatalogPtr& catalog,
   return {};
 }
 
+// The checkouts of a set that is replaced keep their old version meanwhile. Those of a new set have
+// none, so it is stored even if its largest hubs are still cold.
+void build_aggregates(Gateway& gateway, const std::string& name, const QuerySet& set,
+                      MonotonicTime deadline, StatusCallback callback) {
+  constexpr Duration kMaxCommitDuration = 1s;
+  const Duration commit_duration =
+      std::min((deadline - gateway.get_loop().get_time()) / 2, kMaxCommitDuration);
+  const bool is_new = !find_query_set(gateway.get_timeline().get_query_sets(), name);
+  gateway.get_aggregate_monitor().prepare_query_set(
+      set, deadline - commit_duration,
+      [is_new, callback = std::move(callback)](bool is_built) mutable {
+        if (is_built || is_new) return callback({});
+        callback(make_error(ErrorCode::kDeadlineExceeded,
+                            "the storage nodes are still building the aggregates of the new "
+                            "queries, so the set is unchanged; repeat the request within a minute, "
+                            "or raise its timeout_ms"));
+      });
+}
+
 std::ptrdiff_t count_unmatchable_variables(const BoundQuery& query) {
   return std::ranges::count_if(query.variables, [](const VariableInfo& variable) {
     const StaticType& type = variable.type;
@@ -142,10 +162,15 @@ void put_query_set(Gateway& gateway, std::string name, QuerySet set, const Clien
     MetadataUpdate update = make_query_set_update(name, &set);
     RETURN_IF_ERROR(check_set_is_storable(gateway, update));
     return PreparedCommand{
-        UpdateMetadata{{std::move(update)}},
-        [set, catalog = gateway.get_catalog(), settings = gateway.get_settings().query] {
-          return compile_query_set(set, catalog, settings);
-        }};
+        .command = UpdateMetadata{{std::move(update)}},
+        .check =
+            [set, catalog = gateway.get_catalog(), settings = gateway.get_settings().query] {
+              return compile_query_set(set, catalog, settings);
+            },
+        .prepare_servers =
+            [&gateway, name, set](MonotonicTime deadline, StatusCallback on_built) {
+              build_aggregates(gateway, name, set, deadline, std::move(on_built));
+            }};
   };
   gateway.get_commands().run_command(std::move(request), std::move(callback));
 }

@@ -3,6 +3,7 @@
 #include "base/query_isolation.h"
 #include "graph/adjacency/window_neighbors.h"
 #include "graph/distinct/sliding_window.h"
+#include "graph/partials/background_build.h"
 
 namespace epochgraph {
 
@@ -58,6 +59,7 @@ class CountStep {
       return;
     }
     count_.phase = can_have_window() ? kSliding : kScanning;
+    if (build_ != nullptr && count_.phase == kScanning) return finish_count(0, Source::kScan);
     if (options_.property || options_.condition != nullptr) return;
     // The RepeatIndex looks up each neighbor that has a row after the window.
     const bool prefers_window = count_.phase == kSliding && read_.window.range.max != kMaxCell;
@@ -73,9 +75,16 @@ class CountStep {
     if (!result) return;
     if (const WorkBudget work = initial_budget - budget_;
         prefers_window && work >= get_min_saved_work()) {
+      if (build_ != nullptr) return build_window();
       prepare_window(4 * work);
     }
     finish_count(*result, Source::kRepeatIndex);
+  }
+
+  void build_window() {
+    if (build_->may_create) read_.store.sliding_windows.add_window(read_);
+    count_.scan_work = get_min_saved_work();
+    count_.phase = kSliding;
   }
 
   // Spends `work` on a window for later counts.
@@ -128,7 +137,11 @@ class CountStep {
     std::uint64_t result = 0;
     const SlidingWindow::Outcome outcome = count_in_window(budget_, result);
     if (outcome == SlidingWindow::Outcome::kCounted) finish_count(result, Source::kSlidingWindow);
-    if (outcome == SlidingWindow::Outcome::kFailed) count_.phase = kScanning;
+    if (outcome != SlidingWindow::Outcome::kFailed) return;
+    count_.phase = kScanning;
+    // A BackgroundBuild scans only to find out whether the count is worth a window.
+    if (build_ != nullptr && (!build_->may_create || count_.scan_work >= get_min_saved_work()))
+      finish_count(0, Source::kScan);
   }
 
   void scan_rows() {
@@ -149,6 +162,7 @@ class CountStep {
     }
     const bool was_long = count_.scan_work >= get_min_saved_work();
     count_.scan_work += initial_budget - budget_;
+    if (build_ != nullptr && count_.scan_work >= get_min_saved_work()) return build_window();
     if (!was_long && count_.scan_work >= get_min_saved_work() && can_have_window())
       read_.store.sliding_windows.add_window(read_);
     if (counter.is_large() && counter.get_stored_count() > initial_count) {
@@ -161,6 +175,7 @@ class CountStep {
   const DistinctOptions& options_;
   DistinctCount& count_;
   WorkBudget& budget_;
+  const BackgroundBuild* const build_ = thread_background_build;
 };
 
 }  // namespace
@@ -180,6 +195,10 @@ void Snapshot::advance_distinct_count(const EdgeScan& scan, const DistinctOption
     const DistinctRead read{*store_,   *state_,          *record, *list,
                             ascending, options.property, window,  options.condition};
     CountStep(read, options, count, budget).run_step();
+  }
+  if (thread_background_build != nullptr && (count.phase == kCounting || count.is_done())) {
+    count.result = 0;
+    count.phase = kDone;
   }
   if (count.phase != kCounting) return;
   count.result = count.counter.count_distinct(budget);

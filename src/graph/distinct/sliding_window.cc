@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/query_isolation.h"
+#include "graph/partials/background_build.h"
 #include "graph/partials/list_partials.h"
 #include "graph/partials/step_lock.h"
 
@@ -11,6 +12,8 @@ namespace {
 
 // Bounds one step forward, unless a single epoch has more. A longer step back fails.
 constexpr std::size_t kMaxStepChangeCount = 8192;
+// That of a BackgroundBuild, for which the writer and the list's other readers should not wait.
+constexpr std::size_t kMaxBackgroundStepChangeCount = 256;
 constexpr WorkBudget kDecodeCost = 8;
 // A usual shift completes in one step whatever the budget, so no other read can undo it.
 constexpr WorkBudget kMinShiftWork = 500;
@@ -32,12 +35,14 @@ ListPartials& find_partials(const DistinctRead& read) {
   return read.store.partials.find_or_add_list({read.record, read.scan.list});
 }
 
-// The position of the change that follows kMaxStepChangeCount others in [begin, end), or kNever.
+// The position of the change that follows those of one step in [begin, end), or kNever.
 UndoPosition find_step_limit(const RowChangeLog& log, UndoPosition begin, UndoPosition end) {
+  const std::size_t max_count =
+      thread_background_build != nullptr ? kMaxBackgroundStepChangeCount : kMaxStepChangeCount;
   UndoPosition limit = kNever;
   std::size_t count = 0;
   log.visit_changes({begin}, end, [&](const RowChange& change) {
-    if (count++ == kMaxStepChangeCount) limit = change.id.position;
+    if (count++ == max_count) limit = change.id.position;
     return limit == kNever;
   });
   return limit;
@@ -65,8 +70,9 @@ void SlidingWindow::retain_changes(const DistinctRead& read) {
 
 auto SlidingWindow::count_keys(const Request& request, WorkBudget& budget, std::uint64_t& result)
     -> Outcome {
+  BackgroundBuild* const build = thread_background_build;
   std::unique_lock lock(mutex_, std::try_to_lock);
-  if (!lock && !is_built()) {
+  if (!lock && !is_built() && build == nullptr) {
     // Another thread is building the multiset, so this one serves other requests meanwhile.
     budget = std::min<WorkBudget>(budget, 0);
     return Outcome::kSuspended;
@@ -76,12 +82,18 @@ auto SlidingWindow::count_keys(const Request& request, WorkBudget& budget, std::
   const DistinctRead& read = request.read;
   if (is_abandoned()) return Outcome::kFailed;
   ListPartials& partials = find_partials(read);
-  std::unique_lock log_lock = lock_or_end_step(partials.mutex, budget);
+  std::unique_lock log_lock = partials.lock_for_step(budget);
   if (!log_lock) return Outcome::kSuspended;
   retain_log(read, partials);
   if (read.state.epoch < first_epoch_ || !has_changes_from(read, partials, read.state.end) ||
       !is_retained(read, read.state.epoch, read.window.range)) {
+    if (build != nullptr) build->needs_later_epoch = true;
     return Outcome::kFailed;
+  }
+  if (build != nullptr && read.store.partials.has_spare_memory(read.store, read.list) &&
+      !partials.dead_row_finder.build_filters(read.store, {read.record, read.scan.list},
+                                              read.list.tree, partials.log, budget)) {
+    return Outcome::kSuspended;
   }
   const bool lacks_changes = current_ && !has_changes_from(read, partials, current_->end);
   log_lock.unlock();
@@ -99,7 +111,7 @@ auto SlidingWindow::count_keys(const Request& request, WorkBudget& budget, std::
     multiset_.change_counts(request.excluded_keys, -1);
     result = multiset_.get_distinct_count();
     multiset_.change_counts(request.excluded_keys, 1);
-    warming_schedule_.record_read(read.store, read.list);
+    warming_schedule_.record_read(read.store, read.scan.node, read.list);
   }
   update_byte_count();
   if (get_byte_count() > initial_byte_count) {
@@ -107,6 +119,10 @@ auto SlidingWindow::count_keys(const Request& request, WorkBudget& budget, std::
     if (get_byte_count() > request.max_byte_count) abandon_window();
   }
   is_moving_ = false;
+  if (build != nullptr) {
+    build->is_stored = is_built();
+    build->incarnation = static_cast<std::uint64_t>(read.record.created_position);
+  }
   return outcome;
 }
 
@@ -121,12 +137,19 @@ auto SlidingWindow::move_to_read(const Request& request, WorkBudget& budget) -> 
     begin_build(read);
   }
   if (!run_pending_scans(read, budget)) return Outcome::kSuspended;
+  // A BackgroundBuild never moves the window back from where a query has left it.
+  const bool is_background = thread_background_build != nullptr;
+  if (is_background && current_->epoch > read.state.epoch) return Outcome::kCounted;
   if (current_->epoch > read.state.epoch && ++request.move_count > kMaxMoveCount)
     return Outcome::kFailed;
   while (current_->epoch != read.state.epoch) {
     if (const Outcome outcome = replay_changes(read, budget); outcome != Outcome::kCounted)
       return outcome;
     if (budget <= 0 && current_->epoch != read.state.epoch) return Outcome::kSuspended;
+  }
+  if (is_background && read.window.range.min <= current_->window.min &&
+      read.window.range.max <= current_->window.max) {
+    return Outcome::kCounted;
   }
   if (++request.move_count > kMaxMoveCount) return Outcome::kFailed;
   begin_shift(read);
@@ -193,7 +216,7 @@ bool SlidingWindow::run_pending_scans(const DistinctRead& read, WorkBudget& budg
 
 auto SlidingWindow::replay_changes(const DistinctRead& read, WorkBudget& budget) -> Outcome {
   ListPartials& partials = find_partials(read);
-  std::unique_lock lock = lock_or_end_step(partials.mutex, budget);
+  std::unique_lock lock = partials.lock_for_step(budget);
   if (!lock) return Outcome::kSuspended;
   const auto [begin, end] = std::minmax(current_->end, read.state.end);
   // Another reader may have trimmed the log since count_keys tested it.

@@ -4,6 +4,7 @@
 #include <cmath>
 
 #include "graph/distinct/sliding_window.h"
+#include "graph/partials/background_build.h"
 #include "graph/partials/step_lock.h"
 
 namespace epochgraph::graph_internal {
@@ -51,16 +52,10 @@ bool has_close_bounds(const DistinctRead& read, const CellRange& bounds, Timesta
 
 }  // namespace
 
-void SlidingWindowCache::limit_growth(std::uint64_t byte_count) {
-  budget_byte_count_.store(
-      byte_count == 0 ? 0 : byte_count_ + std::min<std::uint64_t>(byte_count, INT64_MAX),
-      std::memory_order_relaxed);
-}
-
-std::size_t SlidingWindowCache::get_max_byte_count(const Store& store) const {
+std::size_t SlidingWindowCache::get_max_byte_count(const DistinctRead& read) const {
   constexpr std::size_t kMinByteCount = 4 << 20;
-  return std::min(std::max<std::size_t>(store.arena.get_used_bytes() / 2, kMinByteCount),
-                  budget_byte_count_.load(std::memory_order_relaxed));
+  return std::min(std::max<std::size_t>(read.store.arena.get_used_bytes() / 2, kMinByteCount),
+                  limit_.get_max_bytes(read.store, read.list));
 }
 
 auto SlidingWindowCache::find_entry(const DistinctRead& read) const -> Entry* {
@@ -82,8 +77,11 @@ void SlidingWindowCache::update_byte_count(Entry& entry) const {
 
 void SlidingWindowCache::update_entry(Entry& entry, const DistinctRead& read) const {
   update_byte_count(entry);
-  entry.bounds = read.window.range;
-  entry.timestamp = read.state.timestamp;
+  // The bounds of a mere update may come from an old parameter.
+  if (thread_background_build == nullptr || thread_background_build->may_create) {
+    entry.bounds = read.window.range;
+    entry.timestamp = read.state.timestamp;
+  }
   // An abandoned window prevents another attempt until it is freed.
   if (!entry.window->is_abandoned()) entry.applied_epoch = read.store.epochs.back().epoch;
 }
@@ -94,8 +92,7 @@ auto SlidingWindowCache::find_window(const DistinctRead& read) const -> Match {
   if (entry == nullptr) return {};
   update_entry(*entry, read);
   // A build stops early, so that it does not displace the complete windows when those grow.
-  const std::size_t limit =
-      get_max_byte_count(read.store) / 8 * (entry->window->is_built() ? 8 : 7);
+  const std::size_t limit = get_max_byte_count(read) / 8 * (entry->window->is_built() ? 8 : 7);
   return {entry->window, limit - std::min(limit, byte_count_ - entry->byte_count)};
 }
 
@@ -106,7 +103,7 @@ void SlidingWindowCache::add_window(const DistinctRead& read) const {
     return;
   }
   const std::unique_lock lock = lock_after_spinning(mutex_);
-  if (find_entry(read) != nullptr || byte_count_ >= get_max_byte_count(read.store)) return;
+  if (find_entry(read) != nullptr || byte_count_ >= get_max_byte_count(read)) return;
   auto window = std::make_shared<SlidingWindow>(read, last_catalog_epoch_);
   std::vector<Entry>& entries = lists_[ListId(read.record, read.scan.list)];
   // Any fixed order of replacement has a sequence of reads for which no window is ever built.

@@ -13,6 +13,7 @@
 
 #include "base/time.h"
 #include "graph/nodes/tombstone_set.h"
+#include "graph/partials/cache_limit.h"
 
 namespace epochgraph::graph_internal {
 
@@ -32,9 +33,12 @@ class SlidingWindowCache {
   // Adds one unless there is one, or the list has too many. That only starts to record changes.
   void add_window(const DistinctRead& read) const;
   std::size_t count_bytes() const;
-  // Any thread may call these two.
+  // Any thread may call these three.
+  std::size_t get_byte_count() const { return byte_count_; }  // As of the reads of each window.
   bool has_windows() const { return byte_count_ > 0; }
-  void limit_growth(std::uint64_t byte_count);
+  void limit_growth(std::uint64_t byte_count, std::uint64_t long_list_byte_count) {
+    limit_.limit_growth(byte_count_, byte_count, long_list_byte_count);
+  }
 
   // Frees the windows whose rows store.catalog may show differently than `previous`.
   void adopt_catalog(const Store& store, const Catalog& previous);
@@ -52,7 +56,7 @@ class SlidingWindowCache {
     Epoch applied_epoch;
   };
 
-  std::size_t get_max_byte_count(const Store& store) const;
+  std::size_t get_max_byte_count(const DistinctRead& read) const;
   Entry* find_entry(const DistinctRead& read) const;
   void update_entry(Entry& entry, const DistinctRead& read) const;
   void update_byte_count(Entry& entry) const;
@@ -62,7 +66,7 @@ class SlidingWindowCache {
   mutable std::mutex mutex_;  // Guards the mutable members among readers.
   mutable absl::btree_map<ListId, std::vector<Entry>> lists_;
   mutable std::atomic<std::size_t> byte_count_ = 0;
-  std::atomic<std::size_t> budget_byte_count_ = SIZE_MAX;
+  CacheLimit limit_;
   mutable std::uint64_t replacement_count_ = 0;
   Epoch last_catalog_epoch_;
   TimestampMs last_scan_time_ = 0;  // The horizon's, when all entries were last checked.

@@ -60,6 +60,19 @@ bool DeadRowFinder::find_dead_rows(const Store& store, const ListId& list_id, Ed
   return true;
 }
 
+bool DeadRowFinder::build_filters(const Store& store, const ListId& list_id, EdgeTree tree,
+                                  RowChangeLog& log, WorkBudget& budget) {
+  const ListIndex* index = ListIndex::find_index(tree);
+  // The search for a batch builds the filters too.
+  if (!batch_.empty() || (index != nullptr && index->get_neighbor_state() != nullptr)) return true;
+  while (filtered_end_ != kMaxEdgeKey && budget > 0) {
+    position_ = filtered_end_;
+    search_segments({store, list_id, tree, log, budget});
+    filtered_end_ = std::exchange(position_, kMinEdgeKey);
+  }
+  return filtered_end_ == kMaxEdgeKey;
+}
+
 const EdgeBlock& DeadRowFinder::search_block(const Search& search) {
   const BlockSearchResult found = find_block(search.tree, position_, kMaxEdgeKey);
   if (!found.successor.is_null()) found.successor.prefetch_root();

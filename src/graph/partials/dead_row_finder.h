@@ -19,6 +19,9 @@ class DeadRowFinder {
   // Returns true once `log` has the rows of all tombstones from its start to the position `end`.
   bool find_dead_rows(const Store& store, const ListId& list_id, EdgeTree tree, UndoPosition end,
                       RowChangeLog& log, WorkBudget& budget);
+  // Returns true once the list has the filters that the first tombstone would otherwise need.
+  bool build_filters(const Store& store, const ListId& list_id, EdgeTree tree, RowChangeLog& log,
+                     WorkBudget& budget);
   // Called for every row that is inserted while the log is recording.
   void record_insert(const EdgeKey& key);
   std::size_t get_byte_count() const { return word_count_ * sizeof(std::uint64_t); }
@@ -39,6 +42,7 @@ class DeadRowFinder {
   UndoPosition searched_end_ = kBeforeAll;
   std::vector<Tombstone> batch_;
   EdgeKey position_ = kMinEdgeKey;
+  EdgeKey filtered_end_ = kMinEdgeKey;          // The progress of build_filters.
   absl::btree_map<EdgeKey, Segment> segments_;  // By end key. Unless empty, it has kMaxEdgeKey.
   std::size_t word_count_ = 0;
 };

@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "graph/partials/background_build.h"
 #include "graph/partials/block_folder.h"
 #include "graph/partials/step_lock.h"
 #include "graph/partials/tile_reader.h"
@@ -15,6 +16,10 @@ constexpr std::size_t kMaxKeyBytes = 8192;
 constexpr WorkBudget kMaxExclusionWork = 50'000;
 constexpr WorkBudget kMaxEvictionWork = 5000;
 constexpr WorkBudget kStepCost = 30;
+// A BackgroundBuild holds the list's mutex for about one tile, which a query awaits by spinning.
+constexpr WorkBudget kBackgroundStepWork = 150;
+// It creates tiles only for this multiple of EdgeFolder::min_block_count.
+constexpr std::size_t kBackgroundBlockFactor = 8;
 
 // Subtracts the blocks from `position` that may pass `filters` from `count`, until that is 0.
 void subtract_blocks(const EdgeBranch& branch, const EdgeKey& position,
@@ -33,7 +38,10 @@ void subtract_blocks(const EdgeBranch& branch, const EdgeKey& position,
 bool is_long_scan(const FoldedScan& read, std::span<const CellFilter> filters,
                   const EdgeKey& position, bool is_resumed) {
   const EdgeScan& scan = read.scan;
-  std::size_t missing_count = is_resumed ? 1 : scan.folder->min_block_count;
+  std::size_t missing_count = scan.folder->min_block_count;
+  if (thread_background_build != nullptr && thread_background_build->may_create)
+    missing_count *= kBackgroundBlockFactor;
+  if (is_resumed) missing_count = 1;
   if (scan.neighbor || !scan.edge_id.lower.is_null() || !scan.edge_id.upper.is_null()) {
     return false;
   }
@@ -101,38 +109,51 @@ class FoldingScan {
         key_(std::move(key)),
         list_id_(read.record, read.scan.list),
         partials_(partials),
-        is_counted_(is_resumed) {}
+        is_counted_(is_resumed && build_ == nullptr) {}
 
   // Nullopt if the rest of the list must be scanned.
   std::optional<TileReader::Step> read_tiles(const EdgeKey& position, WorkBudget& budget) {
     const PartialCache& cache = read_.store.partials;
     TileReader::Step step{nullptr, position, position};
-    std::unique_lock lock(partials_.mutex, std::try_to_lock);
-    if (!lock && partials_.is_building.load(std::memory_order_relaxed)) {
+    std::unique_lock lock(partials_.mutex, std::defer_lock);
+    if (build_ == nullptr && !lock.try_lock() &&
+        partials_.is_building.load(std::memory_order_relaxed)) {
       // This thread serves other requests while another one builds tiles.
       budget = std::min<WorkBudget>(budget, 0);
       return step;
     }
-    if (!lock) lock = lock_or_end_step(partials_.mutex, budget);
+    if (!lock) lock = partials_.lock_for_step(budget);
     if (!lock) return step;
     const absl::Cleanup update_byte_count = [&] { cache.update_byte_count(partials_); };
     partials_.record_read(read_.store, read_.list);
-    const bool has_spare_memory = cache.has_spare_memory(read_.store);
+    const bool has_spare_memory = cache.has_spare_memory(read_.store, read_.list);
     TileSet* tile_set = find_tile_set(has_spare_memory);
-    if (tile_set == nullptr || !select_epoch(*tile_set) || !find_excluded_rows())
-      return std::nullopt;
+    if (tile_set == nullptr) return std::nullopt;
+    const bool has_epoch = select_epoch(*tile_set);
+    if (build_ != nullptr) {
+      build_->is_stored = true;
+      build_->needs_later_epoch = !has_epoch;
+      build_->incarnation = static_cast<std::uint64_t>(list_id_.incarnation);
+    }
+    if (!has_epoch || !find_excluded_rows()) return std::nullopt;
     TileUpdater updater(read_, *tile_set);
     tile_set->is_updating = true;
     if (partials_.dead_row_finder.find_dead_rows(read_.store, list_id_, read_.list.tree,
                                                  tile_set->epoch_end, partials_.log, budget) &&
         updater.apply_changes(partials_.log, budget)) {
-      step = TileReader(read_, *tile_set, updater, partials_, *excluded_rows_, budget)
-                 .read_tiles(position, has_spare_memory);
+      TileReader reader(read_, *tile_set, updater, partials_, *excluded_rows_, budget);
+      if (build_ == nullptr) {
+        step = reader.read_tiles(position, has_spare_memory);
+      } else if (!has_spare_memory ||
+                 partials_.dead_row_finder.build_filters(read_.store, list_id_, read_.list.tree,
+                                                         partials_.log, budget)) {
+        step = reader.build_tiles(position, has_spare_memory);
+      }
     }
     read_.scan.folder->exchange_dependencies(tile_set->dependencies);
     tile_set->is_updating = false;
-    tile_set->warming_schedule.record_read(read_.store, read_.list);
-    partials_.is_building.store(updater.has_built_tiles() && budget <= 0,
+    tile_set->warming_schedule.record_read(read_.store, read_.scan.node, read_.list);
+    partials_.is_building.store(build_ == nullptr && updater.has_built_tiles() && budget <= 0,
                                 std::memory_order_relaxed);
     return step;
   }
@@ -142,12 +163,16 @@ class FoldingScan {
     TileSet* tile_set = partials_.find_tile_set(key_);
     if (std::exchange(is_counted_, true)) return tile_set;
     if (!has_spare_memory) {
+      if (build_ != nullptr) return tile_set;
       WorkBudget budget = kMaxEvictionWork;
       partials_.discard_idle_tile_set(read_.store);
       partials_.free_unused_memory(read_.store, budget);
       return partials_.find_tile_set(key_);
     }
-    if (tile_set != nullptr || !partials_.has_recorded_scan(key_)) return tile_set;
+    if (tile_set != nullptr ||
+        !(build_ != nullptr ? build_->may_create : partials_.has_recorded_scan(key_))) {
+      return tile_set;
+    }
     return &partials_.add_tile_set(read_.store, key_);
   }
 
@@ -203,6 +228,7 @@ class FoldingScan {
   const std::string key_;
   const ListId list_id_;
   ListPartials& partials_;
+  BackgroundBuild* const build_ = thread_background_build;
   bool is_counted_;
   std::optional<std::vector<RowChange>> excluded_rows_;
 };
@@ -231,6 +257,21 @@ std::optional<bool> scan_tiles(FoldingScan& folding_scan, const EdgeScanner& sca
   return true;
 }
 
+// As scan_tiles, for a BackgroundBuild. It skips the rows between the tiles.
+bool build_tiles(FoldingScan& folding_scan, EdgeKey& position, WorkBudget& budget) {
+  const std::uint64_t blocked_step_count = thread_blocked_step_count;
+  do {
+    WorkBudget step_budget = kBackgroundStepWork;
+    const std::optional<TileReader::Step> step = folding_scan.read_tiles(position, step_budget);
+    if (!step) return true;
+    budget -= kBackgroundStepWork - step_budget;
+    charge_work(budget, kStepCost);
+    position = step->scan_end;
+  } while (position != kMaxEdgeKey && budget > 0 &&
+           thread_blocked_step_count == blocked_step_count);
+  return position == kMaxEdgeKey;
+}
+
 bool fold_list(FoldedScan& read, BlockFolder& block_folder, bool is_resumed, EdgeKey& position,
                WorkBudget& budget, EdgeVisitor visitor) {
   const PartialCache& cache = read.store.partials;
@@ -245,6 +286,15 @@ bool fold_list(FoldedScan& read, BlockFolder& block_folder, bool is_resumed, Edg
       return std::nullopt;
     return make_tile_key(read);
   };
+  if (const BackgroundBuild* build = thread_background_build) {
+    const std::optional<std::string> key = read.list.tree.is_branch() ? find_key() : std::nullopt;
+    if (!key) return true;
+    ListPartials* partials =
+        build->may_create ? &cache.find_or_add_list(list_id) : cache.find_list(list_id);
+    if (partials == nullptr) return true;
+    FoldingScan folding_scan(read, *block_folder.get_request(), *key, *partials, is_resumed);
+    return build_tiles(folding_scan, position, budget);
+  }
   if (!read.list.tree.is_branch())
     return scanner.scan_tree(read.list.tree, position, budget, visitor);
   ListPartials* partials = cache.find_list(list_id);
@@ -261,7 +311,7 @@ bool fold_list(FoldedScan& read, BlockFolder& block_folder, bool is_resumed, Edg
   // A scan that needs a third call is long too.
   const bool is_long = thread_charged_work - initial_work >= read.scan.folder->min_scan_work ||
                        (is_resumed && !is_done);
-  if (!is_long || !cache.has_spare_memory(read.store)) return is_done;
+  if (!is_long || !cache.has_spare_memory(read.store, read.list)) return is_done;
   if (partials == nullptr) key = find_key();
   if (!key) return is_done;
   if (partials == nullptr) partials = &cache.find_or_add_list(list_id);

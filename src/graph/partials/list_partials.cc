@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "graph/partials/background_build.h"
+#include "graph/partials/step_lock.h"
 #include "graph/store.h"
 
 namespace epochgraph::graph_internal {
@@ -16,6 +18,8 @@ constexpr std::size_t kMinLogBytesPerRow = 32;
 constexpr std::size_t kLogBytesPerCell = 2;
 constexpr std::size_t kMinLogBytes = 64 << 10;
 constexpr std::size_t kMaxLogBytes = 16 << 20;
+// A longer list has this much, so that the changes during the build of a window fit.
+constexpr std::size_t kHubLogBytesPerRow = 4;
 constexpr std::size_t kTrimIntervalBytes = 8 << 10;
 constexpr WorkBudget kTrimBudget = 1000;
 
@@ -26,6 +30,25 @@ UndoPosition find_recent_start(const Store& store) {
 }
 
 }  // namespace
+
+std::unique_lock<std::mutex> ListPartials::lock_for_step(WorkBudget& budget) {
+  if (thread_background_build != nullptr) {
+    if (has_blocked_reader_.exchange(false, std::memory_order_relaxed)) {
+      end_blocked_step(budget);
+      return {};
+    }
+    spin_until([&] { return waiting_reader_count_.load(std::memory_order_relaxed) == 0; },
+               kStepLockTimeout);
+    return lock_or_end_step(mutex, budget);
+  }
+  std::unique_lock lock(mutex, std::try_to_lock);
+  if (lock) return lock;
+  waiting_reader_count_.fetch_add(1, std::memory_order_relaxed);
+  lock = lock_or_end_step(mutex, budget);
+  waiting_reader_count_.fetch_sub(1, std::memory_order_relaxed);
+  if (!lock) has_blocked_reader_.store(true, std::memory_order_relaxed);
+  return lock;
+}
 
 TileSet* ListPartials::find_tile_set(std::string_view key) {
   const auto found = std::ranges::find(tile_sets_, key, &TileSet::key);
@@ -79,7 +102,7 @@ void ListPartials::record_read(const Store& store, const AdjacencyList& list) {
   const std::size_t column_count = store.layouts[list.get_key().edge_type.value].get_column_count();
   max_log_bytes_ = std::clamp<std::size_t>(
       list.row_count * std::max(kMinLogBytesPerRow, kLogBytesPerCell * column_count), kMinLogBytes,
-      kMaxLogBytes);
+      std::max<std::size_t>(kMaxLogBytes, list.row_count * kHubLogBytesPerRow));
   applied_epoch = store.epochs.back().epoch;
 }
 

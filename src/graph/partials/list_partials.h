@@ -60,15 +60,21 @@ class ListPartials {
   std::int64_t take_byte_difference();
   std::int64_t get_reported_bytes() const { return reported_byte_count_; }
 
+  // As lock_or_end_step for `mutex`. A BackgroundBuild lets the waiting readers go first.
+  [[nodiscard]] std::unique_lock<std::mutex> lock_for_step(WorkBudget& budget);
+
   std::mutex mutex;
   std::atomic<bool> is_building = false;  // The last step has left tiles to build.
   RowChangeLog log;
   DeadRowFinder dead_row_finder;
-  Epoch applied_epoch;  // As of the last read.
+  Epoch applied_epoch;                      // As of the last read.
+  std::size_t unreported_change_count = 0;  // See PartialCache::take_changed_incarnations.
 
  private:
   void append_write(Store& store, const RowLayout& layout, RowSpan row, bool is_removal);
 
+  std::atomic<int> waiting_reader_count_ = 0;
+  std::atomic<bool> has_blocked_reader_ = false;     // Since a BackgroundBuild last paused.
   std::vector<std::unique_ptr<TileSet>> tile_sets_;  // The most recently used one is first.
   std::vector<std::uint32_t> scan_hashes_;           // A ring buffer.
   std::size_t scan_count_ = 0;

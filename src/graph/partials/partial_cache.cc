@@ -10,6 +10,8 @@ namespace {
 constexpr std::size_t kMinCacheBytes = 8 << 20;
 constexpr WorkBudget kFreeBudget = 5000;
 constexpr int kListsPerStep = 2;
+// A read applies this many changes to one set of tiles in about a millisecond.
+constexpr std::size_t kReportedChangeCount = 1024;
 
 }  // namespace
 
@@ -35,14 +37,29 @@ void PartialCache::update_byte_count(ListPartials& partials) const {
     byte_count_.fetch_add(difference, std::memory_order_relaxed);
 }
 
-bool PartialCache::has_spare_memory(const Store& store) const {
-  return get_byte_count() < max_byte_count_.load(std::memory_order_relaxed) &&
+bool PartialCache::has_spare_memory(const Store& store, const AdjacencyList& list) const {
+  return get_byte_count() < limit_.get_max_bytes(store, list) &&
          get_byte_count() < std::max<std::size_t>(store.arena.get_used_bytes() / 2, kMinCacheBytes);
 }
 
 ListPartials* PartialCache::find_logged_list(const ListId& list_id) {
   const auto found = lists_.find(list_id);
   return found != lists_.end() && found->second->log.is_recording() ? found->second.get() : nullptr;
+}
+
+std::set<UndoPosition> PartialCache::take_changed_incarnations() {
+  const std::scoped_lock lock(changed_mutex_);
+  return std::exchange(changed_incarnations_, {});
+}
+
+void PartialCache::count_changes(const ListId& list_id, ListPartials& partials,
+                                 std::size_t change_count) {
+  partials.unreported_change_count += change_count;
+  if (partials.unreported_change_count < kReportedChangeCount) return;
+  partials.unreported_change_count = 0;
+  update_byte_count(partials);
+  const std::scoped_lock lock(changed_mutex_);
+  changed_incarnations_.insert(list_id.incarnation);
 }
 
 void PartialCache::log_write(Store& store, const ListId& list_id, RowSpan old_row,
@@ -52,6 +69,7 @@ void PartialCache::log_write(Store& store, const ListId& list_id, RowSpan old_ro
   const RowLayout& layout = store.layouts[list_id.key.edge_type.value];
   if (!old_row.empty()) partials->record_removal(store, layout, old_row, death);
   if (partials->log.is_recording()) partials->record_insert(store, layout, row, old_row.empty());
+  count_changes(list_id, *partials, old_row.empty() ? 1 : 2);
 }
 
 void PartialCache::log_removals(Store& store, const ListId& list_id, const EdgeBlock& block,
@@ -59,6 +77,7 @@ void PartialCache::log_removals(Store& store, const ListId& list_id, const EdgeB
   ListPartials* partials = find_logged_list(list_id);
   if (partials == nullptr) return;
   const RowLayout& layout = store.layouts[list_id.key.edge_type.value];
+  count_changes(list_id, *partials, indexes.size());
   const bool may_be_dead = store.tombstones.has_label(list_id.key.neighbor_label);
   EdgeRow row(layout.get_column_count());
   for (const std::uint8_t index : indexes) {

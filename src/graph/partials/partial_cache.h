@@ -11,8 +11,10 @@
 #include <deque>
 #include <memory>
 #include <mutex>
+#include <set>
 
 #include "graph/nodes/tombstone_set.h"
+#include "graph/partials/cache_limit.h"
 
 namespace epochgraph::graph_internal {
 
@@ -34,14 +36,15 @@ class PartialCache {
   UndoPosition get_log_start(const UndoLog& log) const {
     return std::max(log.get_end(), last_write_position_ + 1);
   }
-  // Any thread may call it.
-  void limit_growth(std::uint64_t byte_count) {
-    max_byte_count_.store(
-        byte_count == 0 ? 0 : get_byte_count() + std::min<std::uint64_t>(byte_count, INT64_MAX),
-        std::memory_order_relaxed);
+  // Any thread may call these three.
+  void limit_growth(std::uint64_t byte_count, std::uint64_t long_list_byte_count) {
+    limit_.limit_growth(get_byte_count(), byte_count, long_list_byte_count);
   }
-  // False if reads must build no further tile.
-  bool has_spare_memory(const Store& store) const;
+  std::uint64_t allocate_id() const { return ++last_id_; }
+  // See Partition::take_changed_incarnations.
+  std::set<UndoPosition> take_changed_incarnations();
+  // False if reads must build no further tile of `list`.
+  bool has_spare_memory(const Store& store, const AdjacencyList& list) const;
 
   // Called before `row` replaces `old_row`, which is empty for an insert. `death` is the position
   // of the tombstone that has deleted `old_row`, or kNever.
@@ -69,6 +72,7 @@ class PartialCache {
   bool trim_next_list(const Store& store, bool is_discarded, WorkBudget& budget);
   // Null unless the list's log is recording.
   ListPartials* find_logged_list(const ListId& list_id);
+  void count_changes(const ListId& list_id, ListPartials& partials, std::size_t change_count);
   void log_write(Store& store, const ListId& list_id, RowSpan old_row, UndoPosition death,
                  RowSpan row);
   void log_removals(Store& store, const ListId& list_id, const EdgeBlock& block,
@@ -79,7 +83,10 @@ class PartialCache {
   mutable absl::flat_hash_map<ListId, std::unique_ptr<ListPartials>, ListIdHash> lists_;
   mutable std::deque<ListId> queue_;  // The keys of `lists_`, in the order of their next step.
   mutable std::atomic<std::int64_t> byte_count_ = 0;
-  std::atomic<std::uint64_t> max_byte_count_ = UINT64_MAX;
+  CacheLimit limit_;
+  mutable std::atomic<std::uint64_t> last_id_ = 0;
+  std::mutex changed_mutex_;  // Guards `changed_incarnations_`.
+  std::set<UndoPosition> changed_incarnations_;
 };
 
 }  // namespace epochgraph::graph_internal

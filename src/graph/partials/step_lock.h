@@ -17,22 +17,25 @@ constinit inline thread_local std::uint64_t thread_blocked_step_count = 0;
 
 namespace graph_internal {
 
+inline constexpr Duration kStepLockTimeout = 10us;
+
 // The result owns nothing if `mutex` stays locked for longer than a usual step.
 [[nodiscard]] inline std::unique_lock<std::mutex> try_lock_briefly(std::mutex& mutex) {
-  constexpr Duration kSpinTimeout = 10us;
   std::unique_lock lock(mutex, std::defer_lock);
-  spin_until([&] { return lock.try_lock(); }, kSpinTimeout);
+  spin_until([&] { return lock.try_lock(); }, kStepLockTimeout);
   return lock;
+}
+
+inline void end_blocked_step(WorkBudget& budget) {
+  ++thread_blocked_step_count;
+  budget = std::min<WorkBudget>(budget, 0);
 }
 
 // Like try_lock_briefly. After a failure the caller returns, and its read resumes later.
 [[nodiscard]] inline std::unique_lock<std::mutex> lock_or_end_step(std::mutex& mutex,
                                                                    WorkBudget& budget) {
   std::unique_lock lock = try_lock_briefly(mutex);
-  if (!lock) {
-    ++thread_blocked_step_count;
-    budget = std::min<WorkBudget>(budget, 0);
-  }
+  if (!lock) end_blocked_step(budget);
   return lock;
 }
 

@@ -30,6 +30,12 @@ TileReader::Step TileReader::read_tiles(const EdgeKey& begin_key, bool has_spare
   return std::move(step_);
 }
 
+TileReader::Step TileReader::build_tiles(const EdgeKey& begin_key, bool has_spare_memory) {
+  step_ = {nullptr, begin_key};
+  merge_tiles(has_spare_memory);
+  return std::move(step_);
+}
+
 bool TileReader::try_read_version(const EdgeKey& begin_key, bool has_spare_memory) {
   for (int attempt = 0; attempt < kMaxVersionAttemptCount; ++attempt) {
     UniformRange& range = uniform_range_.emplace(UniformRange{begin_key, {}});

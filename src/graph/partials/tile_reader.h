@@ -30,6 +30,8 @@ class TileReader {
 
   // Step::scan_end is above `begin_key`, unless the call has only moved a version toward the epoch.
   Step read_tiles(const EdgeKey& begin_key, bool has_spare_memory);
+  // As read_tiles, but the aggregate is that of TileSet::epoch, with the excluded rows.
+  Step build_tiles(const EdgeKey& begin_key, bool has_spare_memory);
 
  private:
   // Consecutive tiles up to step_.end_key. All are inside of the windows, or all outside.

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "graph/partials/background_build.h"
 #include "graph/store.h"
 
 namespace epochgraph::graph_internal {
@@ -14,21 +15,21 @@ constexpr TimestampMs kMaxIntervalMs = 10'000;
 constexpr TimestampMs kMinRequestsPerRetention = 4;
 // The first read after a failover applies this many changes in about a millisecond.
 constexpr std::uint64_t kMaxChangeCount = 2048;
-// A shorter list is scanned in under half a millisecond.
-constexpr std::size_t kMinBlockCount = 128;
 
 }  // namespace
 
-void WarmingSchedule::record_read(const Store& store, const AdjacencyList& list) {
+void WarmingSchedule::record_read(const Store& store, const NodeKey& node,
+                                  const AdjacencyList& list) {
   const TimestampMs time = store.epochs.back().timestamp;
   if (time - request_time_ < interval_ms_ && change_count_ < kMaxChangeCount) return;
-  const RowLayout& layout = store.layouts[list.get_key().edge_type.value];
-  if (list.row_count < kMinBlockCount * get_max_row_count(layout.get_column_count())) return;
+  if (thread_background_build != nullptr || !is_long_list(store, list)) return;
   const TimestampMs retention_ms = time - store.epochs.front().timestamp;
   interval_ms_ = std::clamp(std::min(2 * interval_ms_, retention_ms / kMinRequestsPerRetention),
                             kMinIntervalMs, kMaxIntervalMs);
   request_time_ = time;
   change_count_ = 0;
+  if (id_ == 0) id_ = store.partials.allocate_id();
+  thread_warming_request = {store.id, {node, list.get_key(), list.row_count}, id_};
   ++thread_warming_request_count;
 }
 

@@ -4,7 +4,6 @@
 #include "base/query_isolation.h"
 #include "cypher/value/zone_usage.h"
 #include "graph/partials/step_lock.h"
-#include "graph/partials/warming_schedule.h"
 #include "model/value_limits.h"
 #include "query/execution/group_table.h"
 #include "query/execution/pipeline.h"
@@ -82,7 +81,10 @@ class FragmentExecution::Implementation final : public PipelineHost {
       const std::uint64_t blocked_step_count = thread_blocked_step_count;
       run_guarded([&] { run_step(); });
       if (thread_blocked_step_count != blocked_step_count) partitions_.mark_blocked();
-      requests_warming_ |= thread_warming_request_count != warming_request_count;
+      if (thread_warming_request_count != warming_request_count) {
+        requests_warming_ = true;
+        aggregate_use_ = thread_warming_request;
+      }
       remaining_budget_ -= step_budget - context_.budget;
       if (!is_done_ && pipeline_.get_scheduler().is_stalled()) return true;
     }
@@ -124,6 +126,7 @@ class FragmentExecution::Implementation final : public PipelineHost {
   std::string_view get_reply() const { return reply_; }
   std::uint64_t get_edge_count() const { return context_.edge_count; }
   bool requests_warming() const { return requests_warming_; }
+  const AggregateUse& get_aggregate_use() const { return aggregate_use_; }
   std::string_view get_query_text() const { return plan_->text; }
 
  private:
@@ -451,6 +454,7 @@ class FragmentExecution::Implementation final : public PipelineHost {
   bool is_done_ = false;
   bool is_reusable_ = true;
   bool requests_warming_ = false;
+  AggregateUse aggregate_use_;
   std::unique_ptr<Error> decline_reason_;
 };
 
@@ -507,6 +511,9 @@ std::uint64_t FragmentExecution::get_edge_count() const {
 bool FragmentExecution::requests_warming() const { return implementation_->requests_warming(); }
 std::string_view FragmentExecution::get_query_text() const {
   return implementation_->get_query_text();
+}
+const AggregateUse& FragmentExecution::get_aggregate_use() const {
+  return implementation_->get_aggregate_use();
 }
 std::string FragmentExecution::add_query_text(std::string_view request) const {
   ByteReader reader(request);

@@ -18,6 +18,7 @@
 #include "base/ids.h"
 #include "base/time.h"
 #include "base/work_budget.h"
+#include "graph/partials/warming_schedule.h"
 #include "model/catalog.h"
 #include "query/plan/plan_cache.h"
 #include "query/query_settings.h"
@@ -82,6 +83,8 @@ class FragmentExecution {
   // After run() returned true. True if the other replicas should repeat the sub-request; see
   // graph/partials/warming_schedule.h.
   bool requests_warming() const;
+  // Requires requests_warming(). The last stored aggregate that has caused it.
+  const AggregateUse& get_aggregate_use() const;
   // These two require requests_warming() or !is_done().
   std::string_view get_query_text() const;
   // Returns `request`, which start() got, with the text of its query.

@@ -63,6 +63,8 @@ class ReadExecution final : private PartitionProvider {
   const Error* find_decline_reason() const { return fragment_->find_decline_reason(); }
   // Of a complete read: what the other replicas should run to keep their stored aggregates current.
   std::optional<std::string> make_warming_payload() const;
+  // Requires such a payload.
+  const AggregateUse& get_aggregate_use() const { return fragment_->get_aggregate_use(); }
   const Catalog& get_catalog() const { return *catalog_; }
   std::size_t get_payload_bytes() const { return read_.request.payload.size(); }
   // True if the last slice ended early, at a write latch. Such a slice does not count.

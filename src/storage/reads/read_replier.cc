@@ -55,14 +55,15 @@ void ReadReplier::send_result(const ReadExecution& execution,
 }
 
 void ReadReplier::send_warming_reads(const ReadExecution& execution) {
+  const std::optional<std::string> payload = execution.make_warming_payload();
+  if (!payload) return;
+  replicas_.report_aggregate_use(execution.get_aggregate_use(), *payload);
   const ReadRequest& original = execution.get_read().request;
   // A warming read is a background read, so it causes no further one.
   if (original.priority != ReadPriority::kInteractive ||
       execution.get_slice_count() > kMaxWarmingSliceCount) {
     return;
   }
-  const std::optional<std::string> payload = execution.make_warming_payload();
-  if (!payload) return;
   ReadRequest request = original;
   request.timeout = kWarmingTimeout;
   request.priority = ReadPriority::kBackground;

@@ -21,6 +21,12 @@ void ReplicaView::report_lagging(PartitionId partition) {
   shared_.main_loop_.post_task([&shared = shared_, partition] { shared.on_lagging_(partition); });
 }
 
+void ReplicaView::report_aggregate_use(const AggregateUse& use, std::string request) {
+  shared_.main_loop_.post_task([&shared = shared_, use, request = std::move(request)]() mutable {
+    if (shared.on_aggregate_use_) shared.on_aggregate_use_(use, std::move(request));
+  });
+}
+
 void ReplicaView::pin_epoch(Epoch epoch) {
   const auto entry = std::ranges::lower_bound(pin_counts_, epoch, {}, &PinCount::epoch);
   if (entry != pin_counts_.end() && entry->epoch == epoch) {

@@ -36,6 +36,8 @@ class ReplicaView {
   void request_notification() { state_.awaits_progress = true; }
   // Calls the SharedReplicas' `on_lagging` on the main loop.
   void report_lagging(PartitionId partition);
+  // Likewise for its AggregateUseHandler.
+  void report_aggregate_use(const AggregateUse& use, std::string request);
 
  private:
   friend class ReaderPin;

@@ -33,7 +33,8 @@ bool is_share_finished(const LoadStatus& status, const LoadShare& share) {
 
 std::string describe_remaining_work(const LoadStatus& status) {
   if (status.phase == LoadPhase::kCommitting)
-    return "the checkpoints; `epochgraph status` names the partition that blocks closing";
+    return "the checkpoints, then the aggregates of the query sets; `epochgraph status` names a "
+           "partition that blocks closing";
   if (status.phase == LoadPhase::kBuilding) {
     return fmt::format("the build; {} of {} partitions are complete", status.built_partition_count,
                        status.partition_count);
