@@ -80,3 +80,14 @@ The estimate now leaves out a server whose mean latency is above 5 ms and three 
 
 A percentile for each server was rejected. With 60 peers each would get a sixtieth of the samples, and by calculation would need 12 s to fall from 20 to 5 ms.
 One of two peers is no minority, so there the delay still follows the slower one if it slows down gradually.
+
+## Deadlines, holds and silent servers
+
+At full size a starved gateway's delay grew to 210 ms, beyond the timeout. Four changes followed, whose [joint gain](slow-machines.md#the-simulated-cluster) in the simulation is 4 to 5% of the p99 and a third of the failures.
+
+- A read waits for at most a quarter of its remaining time, but at least twice the median latency. Without that floor, a slow network would hedge every read.
+- Once one read finds a server silent, its other short reads are hedged in the same check.
+- A read that two replicas hold goes to the third, if that is in the same site.
+- A long read leaves a silent server after a quarter of its timeout, between 50 and 200 ms. Only a unit test shows this one.
+
+All of them take tokens. The conclusion above, that latency varies only by gateway, was too strong: a gateway's own samples could not tell replicas apart, but [the servers' own measurements](slow-machines.md) can.

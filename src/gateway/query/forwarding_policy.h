@@ -1,6 +1,6 @@
 // Decides whether storage servers may forward a sub-request's rows, and to which servers.
 // Forwarding saves one-way trips but costs CPU, so it is used only where round trips are long, and
-// where the gateway reads from few servers. See journal/design/hop-forwarding.md.
+// where the gateway reads from at most 64 servers. See journal/design/hop-forwarding.md.
 // Threads: the event loop's.
 #pragma once
 
