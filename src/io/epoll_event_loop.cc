@@ -258,7 +258,7 @@ bool EpollEventLoop::wait_for_events(MonotonicTime latest_wake_time) {
   }
   sleep_time_ = timeout > Duration() ? std::optional(start_time) : std::nullopt;
   Duration busy_duration = busy_poll_policy_ ? busy_poll_policy_->get_poll_duration() : Duration();
-  if (is_long_polling_allowed_ && is_long_polling_enabled_) busy_duration = kLongPollDuration;
+  if (is_long_polling()) busy_duration = kLongPollDuration;
   busy_duration = std::min(busy_duration, timeout);
   wake_time_.store(start_time + timeout, std::memory_order_relaxed);
   const std::uint64_t wait_phase = ++phase_;

@@ -75,6 +75,7 @@ class EpollEventLoop final : public EventLoop {
   // While both are set, the loop polls for milliseconds before it sleeps. For any thread.
   void set_long_polling_allowed(bool is_allowed) { is_long_polling_allowed_ = is_allowed; }
   void set_long_polling_enabled(bool is_enabled) { is_long_polling_enabled_ = is_enabled; }
+  bool is_long_polling() const { return is_long_polling_allowed_ && is_long_polling_enabled_; }
   // The time spent polling, without that in which the kernel ran other threads instead, and the
   // part of it that a hypervisor withheld. For any thread.
   Duration get_busy_poll_time() const { return Duration(busy_poll_ns_); }

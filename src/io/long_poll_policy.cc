@@ -1,6 +1,7 @@
 #include "io/long_poll_policy.h"
 
 #include <algorithm>
+#include <utility>
 
 namespace epochgraph {
 namespace {
@@ -13,6 +14,10 @@ constexpr double kStopLateShare = 0.02;
 // would use up.
 constexpr double kMaxStolenShare = 0.04;
 constexpr double kMinSpareCpuCount = 0.5;
+// The kernel leaves about a tenth of the CPUs idle even while threads wait for the others.
+constexpr double kMinSpareCpuShare = 0.125;
+// What a loaded loop adds to its CPU time by polling.
+constexpr double kPollCpuCount = 0.5;
 constexpr Duration kMaxRetryDelay = 32s;
 // Polling that has lasted this long resets the retry delay.
 constexpr Duration kStableDuration = 2s;
@@ -23,13 +28,20 @@ void update_average(double& average, double part, double total) {
 
 }  // namespace
 
+LongPollPolicy::LongPollPolicy(std::size_t cpu_count)
+    : min_spare_cpu_count_(std::max(kMinSpareCpuCount, kMinSpareCpuShare * cpu_count)) {}
+
 void LongPollPolicy::record_sample(const SchedulingSample& sample, double random_fraction) {
   update_average(late_share_, sample.late_wake_up_count, sample.wake_up_count);
   are_cpus_contended_ = sample.spare_cpu_count < kMinSpareCpuCount / 2;
+  // More loops need more CPUs, so they must meet the conditions for a start.
+  if (sample.loaded_loop_count > std::exchange(loaded_loop_count_, sample.loaded_loop_count))
+    is_polling_ = false;
   if (!is_polling_) {
     time_to_retry_ = std::max(time_to_retry_ - kInterval, Duration());
-    is_polling_ = time_to_retry_ == Duration() && late_share_ >= kStartLateShare &&
-                  sample.spare_cpu_count >= kMinSpareCpuCount * (1 + sample.loaded_loop_count);
+    is_polling_ =
+        time_to_retry_ == Duration() && late_share_ >= kStartLateShare &&
+        sample.spare_cpu_count >= min_spare_cpu_count_ + kPollCpuCount * sample.loaded_loop_count;
     stolen_share_ = 0;
     poll_duration_ = {};
     return;
@@ -40,7 +52,7 @@ void LongPollPolicy::record_sample(const SchedulingSample& sample, double random
   poll_duration_ += kInterval;
   if (poll_duration_ >= kStableDuration) retry_delay_ = kMinRetryDelay;
   const bool is_harmful =
-      stolen_share_ > kMaxStolenShare || sample.spare_cpu_count < kMinSpareCpuCount;
+      stolen_share_ > kMaxStolenShare || sample.spare_cpu_count < min_spare_cpu_count_;
   is_polling_ = !is_harmful && late_share_ >= kStopLateShare;
   if (!is_harmful) return;
   // The servers of a host see the same spare CPUs, and must not all retry together.

@@ -25,6 +25,8 @@ class LongPollPolicy {
   static constexpr Duration kInterval = 250ms;
   static constexpr Duration kLateWakeUpDelay = 500us;
 
+  explicit LongPollPolicy(std::size_t cpu_count);
+
   bool should_poll() const { return is_polling_; }
   // True while so few CPUs are spare that even frequent wake-ups delay other threads.
   bool are_cpus_contended() const { return are_cpus_contended_; }
@@ -34,6 +36,8 @@ class LongPollPolicy {
  private:
   static constexpr Duration kMinRetryDelay = 500ms;
 
+  const double min_spare_cpu_count_;
+  std::size_t loaded_loop_count_ = 0;
   bool is_polling_ = false;
   bool are_cpus_contended_ = false;
   // Moving averages.

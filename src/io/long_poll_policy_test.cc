@@ -24,7 +24,7 @@ class LongPollPolicyTest : public testing::Test {
     return std::chrono::duration<double>(poll_time) / duration;
   }
 
-  LongPollPolicy policy_;
+  LongPollPolicy policy_{4};
   std::size_t late_count_ = 40;
   double spare_cpu_count_ = 4;
   int stolen_percent_ = 0;
@@ -50,6 +50,19 @@ TEST_F(LongPollPolicyTest, NeverStartsWithoutSpareCpus) {
   spare_cpu_count_ = 0.1;
   EXPECT_EQ(run_for(1s), 0);
   EXPECT_TRUE(policy_.are_cpus_contended());
+}
+
+TEST_F(LongPollPolicyTest, LargeHostNeedsMoreSpareCpusAndEachLoopItsOwn) {
+  LongPollPolicy policy(16);
+  const auto is_polling_after = [&](std::size_t loop_count, double spare_count) {
+    policy.record_sample({loop_count, 400, 40, {}, {}, spare_count}, 0.5);
+    return policy.should_poll();
+  };
+  EXPECT_FALSE(is_polling_after(1, 2.2));
+  EXPECT_TRUE(is_polling_after(1, 3));
+  EXPECT_FALSE(is_polling_after(3, 3));
+  EXPECT_TRUE(is_polling_after(3, 4));
+  EXPECT_FALSE(is_polling_after(3, 1.5));
 }
 
 TEST_F(LongPollPolicyTest, RarelyRetriesIfPollingTakesTheLastSpareCpu) {

@@ -18,6 +18,7 @@
 #include "io/long_poll_policy.h"
 #include "io/pool_thread.h"
 #include "io/spare_cpu_meter.h"
+#include "io/thread_scheduling.h"
 
 namespace epochgraph {
 
@@ -72,7 +73,7 @@ class LoopThreadPool {
   std::atomic<bool> is_stopping_ = false;  // Written under mutex_.
 
   std::mutex policy_mutex_;  // Guards the members below. Its holder may stall, so none waits.
-  LongPollPolicy policy_;
+  LongPollPolicy policy_{count_available_cpus()};
   SpareCpuMeter cpu_meter_;
   SchedulingSample totals_;  // At the last sample.
   MonotonicTime sample_time_;

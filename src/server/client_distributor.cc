@@ -10,6 +10,8 @@ namespace {
 constexpr Duration kDrainCheckInterval = 2ms;
 // A loop that sleeps less than this is saturated, however little CPU time its host gives it.
 constexpr double kMinIdleShare = 0.1;
+// A loop that never sleeps handles smaller batches, and so needs more CPU time for the same load.
+constexpr double kLongPollUtilizationFactor = 0.9;
 
 // The kernel assigns the lowest free descriptor, so that of `socket` shows how many are in use. An
 // evicted socket is closed a moment later, so the eviction starts below the limit.
@@ -120,8 +122,9 @@ void ClientDistributor::sample_loads() {
         const CpuSample previous = std::exchange(cpu_samples_[loads_.size()], sample);
         const std::chrono::duration<double> elapsed = sample.time - previous.time;
         const bool is_saturated = sample.idle_time - previous.idle_time < kMinIdleShare * elapsed;
+        const double factor = servers.loop.is_long_polling() ? kLongPollUtilizationFactor : 1;
         loads_.push_back(
-            {is_saturated ? 1 : (sample.cpu_time - previous.cpu_time) / elapsed,
+            {is_saturated ? 1 : factor * (sample.cpu_time - previous.cpu_time) / elapsed,
              servers.http.count_active_connections() + servers.bolt.count_active_connections()});
       },
       [this] {
