@@ -62,6 +62,9 @@ void AggregateMonitor::handle_view() {
   const bool is_new_load = load_epoch > poll_.get_min_applied_epoch();
   if (is_started_ && sets == query_sets_ && !is_new_load) return;
   query_sets_ = sets;
+  // At the end of an upgrade every replica reports its first build, although none has restarted
+  // just now. So that delay counts as spent.
+  if (!is_started_ && was_warm_) cold_start_time_ = context_.loop.get_time() - kMaxDelay;
   if (std::exchange(is_started_, true) && is_new_load) load_start_time_ = context_.loop.get_time();
   const std::set<std::string> texts = collect_texts(sets);
   poll_.set_demand({texts.begin(), texts.end()},
