@@ -126,7 +126,7 @@ It is from the workers of one zone at scale 0.1 beside 40,000 events/s, on CPUs 
 
 | Part | Share of the workers | What one plan could remove |
 | --- | --- | --- |
-| Operators in storage, with their prefetches | 42% | Only the shared prefixes: about 4%, by [their bound](one-plan-per-checkout.md#not-built). Three quarters of this part are scans, folds, tiles and distinct counts, which differ between the queries. |
+| Operators in storage, with their prefetches | 42% | Only the shared prefixes: about 4%, by [their bound](one-plan-per-checkout.md#not-built). Two thirds of this part are scans, folds, tiles and distinct counts, which differ between the queries. |
 | Sockets, TLS, HTTP and polling, with the events' bodies | 25% | Little. A round is already one write per server. |
 | The coordinator's executions and their start | 14% | Little. Merging and finishing each query's aggregates remain, and one statement of `CALL`s costs more there than 16 queries do. |
 | Starting, dispatching and ending sub-requests | 12% | Perhaps half, with 6 merged sub-requests instead of 24 |

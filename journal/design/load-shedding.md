@@ -17,7 +17,7 @@ The same rule would strangle a cluster on a slow network, as two earlier control
 | Guard | Rule |
 | --- | --- |
 | It never causes the first failure | It starts after three consecutive windows of 100 ms whose mean latency exceeds an eighth of the timeout, and in which 1 request in 64 was refused or timed out. Timeouts count only if most statements are slow. |
-| It keeps the throughput | The limit falls by 40% per window, and rises by 20% while the throughput is below 70% of that at its start. Six more rises than falls lift it, and such a trial is repeated after 0, 1, 3, ... 31 s. |
+| It keeps the throughput | The limit falls by 40% per window, and rises by 20% while the throughput is below 80% of that at its start. It is never below 96 statements. Six more rises than falls lift it, and such a trial is repeated after 0, 1, 3, ... 31 s. |
 | It ends with the overload | It also rises if under an eighth of the requests are refused, or fewer than find the worker almost idle. |
 
 ## Choice of the target
@@ -49,6 +49,7 @@ That explanation is an inference from the workers' CPU time per answer. In one r
 | --- | --- |
 | Requests that wait for the view or for a witness are counted. On a busy worker a third of the statements started from that wait, because an epoch had closed during the iteration. | Weak: more answers within 50 ms in four of six pairs, and a lower p99 in five |
 | A window is slow from an eighth of the timeout instead of a sixth | A gateway that refused a quarter of its requests had taken 1.3 s to start, and the one in `AdmittedPlainRequestsAreAnsweredEarly` never did. No difference in steady state. |
+| The floor of 96 statements, with 80% instead of 70% in the guard. On a slow host the limit had fallen to three checkouts per worker, and the lower throughput lowered it further. | At 3,100 checkouts/s offered: 1,677 and 1,661 answered before, and 1,860 between those runs with it; within 50 ms 1,556 and 1,476, and 1,715. The figures above predate it. |
 | A connection caches its token's authorization until the token file is reloaded. Each request, also a refused one, had computed two digests. | 2.1% to 0.2% of the overloaded workers' samples |
 
 ## Below the capacity
@@ -68,5 +69,6 @@ On two servers that other processes starved to under half a core each, the limit
 
 - The first 0.3 to 0.6 s of an overload are answered as late as before.
 - Requests with `events`, `min_epoch` or `min_positions` are exempt. They start an epoch after their admission, and a bound on the present count would make them [oscillate](carried-checkouts.md). This was not measured.
+- A closed loop that repeats a refused request at once spends the servers' time on refusals. On a starved host, 64 such clients got 450 to 660 answers/s, against 590 to 1,120 with a timeout of 5 s, which sheds nothing.
 - Only statements of the cheap class are counted.
 - The rule for timeouts without refusals, which is the case of FULL-7, is tested on a queueing model only.

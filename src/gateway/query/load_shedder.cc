@@ -8,6 +8,9 @@ namespace {
 // As shares of the timeout: the mean latency that the limit keeps, and that of a slow window.
 constexpr double kTargetLatencyRatio = 1.0 / 10;
 constexpr double kSlowLatencyRatio = 1.0 / 8;
+// Fewer statements leave the servers idle, and fill no messages. The lower throughput would then
+// lower the limit further.
+constexpr std::int64_t kEfficientLimit = 96;
 constexpr Duration kMinWindowDuration = 100ms;
 constexpr double kMinWindowArrivalCount = 16;
 // A longer window contains a stall or a pause in the load.
@@ -17,7 +20,7 @@ constexpr int kActivationWindowCount = 3;
 constexpr double kActivationFailureRatio = 1.0 / 64;
 // The limit is relaxed below this share of refusals, or of the throughput before its activation.
 constexpr double kMinRefusalRatio = 1.0 / 8;
-constexpr double kMinThroughputRatio = 0.7;
+constexpr double kMinThroughputRatio = 0.8;
 constexpr double kTighteningFactor = 0.6;
 constexpr double kRelaxationFactor = 1.2;
 constexpr int kMaxRelaxationCount = 6;
@@ -30,6 +33,9 @@ double count_seconds(Duration duration) { return std::chrono::duration<double>(d
 
 }  // namespace
 
+LoadShedder::LoadShedder(std::int64_t max_concurrent_count)
+    : efficient_limit_(static_cast<double>(std::min(max_concurrent_count, kEfficientLimit))) {}
+
 double LoadShedder::Window::compute_failure_ratio() const {
   // Unless most statements are slow, a timeout is due to the statement itself.
   return refusal_count / arrival_count +
@@ -37,7 +43,8 @@ double LoadShedder::Window::compute_failure_ratio() const {
 }
 
 double LoadShedder::compute_limit(Duration timeout) const {
-  return std::max(min_limit_, throughput_ * count_seconds(timeout) * kTargetLatencyRatio);
+  return std::max(
+      {efficient_limit_, min_limit_, throughput_ * count_seconds(timeout) * kTargetLatencyRatio});
 }
 
 void LoadShedder::record_arrival(std::int64_t statement_count, Duration timeout, bool is_refused,

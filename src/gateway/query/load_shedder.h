@@ -16,6 +16,9 @@ namespace epochgraph {
 
 class LoadShedder {
  public:
+  // The lower bound of the limit does not exceed `max_concurrent_count`.
+  explicit LoadShedder(std::int64_t max_concurrent_count);
+
   bool is_active() const { return is_active_; }
   // Whether a request with `timeout` is refused while `statement_count` are unfinished.
   bool is_limit_exceeded(std::int64_t statement_count, Duration timeout) const {
@@ -52,6 +55,7 @@ class LoadShedder {
   void update_activation(bool is_slow, double throughput, MonotonicTime now);
   void update_limit(bool is_slow, double throughput, MonotonicTime now);
 
+  const double efficient_limit_;
   Window window_;
   bool is_active_ = false;
   double throughput_ = 0;  // Statements per second; a moving average.

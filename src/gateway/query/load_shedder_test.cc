@@ -62,7 +62,7 @@ class LoadShedderTest : public testing::Test {
   Duration max_queue_delay = 75ms;
   Duration network_delay = 2ms;
 
-  LoadShedder shedder;
+  LoadShedder shedder{/*max_concurrent_count=*/4096};
   std::mt19937_64 random{1};
   MonotonicTime now{1h};
   MonotonicTime idle_time;
@@ -95,6 +95,14 @@ TEST_F(LoadShedderTest, FollowsAChangeOfTheCapacity) {
     run_load(2000, 2s);
     EXPECT_GT(run_load(2000, 5s).timely_count, 0.9 * capacity * 5) << capacity;
   }
+}
+
+TEST_F(LoadShedderTest, SlowServerKeepsItsThroughput) {
+  capacity = 150;
+  network_delay = 12ms;
+  run_load(2 * capacity, 2s);
+  const RunCounts counts = run_load(2 * capacity, 20s);
+  EXPECT_GT(counts.request_count - counts.failure_count, 0.95 * capacity * 20);
 }
 
 TEST_F(LoadShedderTest, StopsSoonAfterTheOverload) {

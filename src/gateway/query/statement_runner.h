@@ -191,7 +191,7 @@ class StatementRunner final : private ReadListener {
   PlanCosts plan_costs_;
   std::array<Admission, 4> admissions_;   // Indexed by CostClass.
   std::int64_t retained_slot_count_ = 0;  // Of CostClass::kCheap; see RequestSlots.
-  LoadShedder load_shedder_;
+  LoadShedder load_shedder_{settings_.max_concurrent_queries};
   SharedCounter low_running_count_;
   // Both may hold the ids of statements that have ended.
   std::deque<ReadyRun> ready_runs_;  // Their replies arrived in a full iteration.
