@@ -1,13 +1,19 @@
 # CRASH-104: scans of a hub starve its updates
 
-**Found by** a model tester of the limits. **Open; no fix was tried.**
+**Found by** a model tester of the limits. **Fixed.**
 
 **Symptom.** Twelve clients that scanned 50,000 edges of a hub cut its 20,000 updates/s to between 6,000 and 13,000. After 20 s the cluster was up to 14 s behind, and the
 hub was not split. The same scans in another partition did no harm.
 
-**Cause.** A reader holds the latch for a whole slice, while the writer applies 40 records per turn. `HubDetector` watches the applied rate, which a saturated partition
+**Cause.** A scan evaluates a block's predicates under the latch. The writer waited for every such reader in turn, and then applied one step of 40 records. `HubDetector` watched the applied rate, which a saturated partition
 never reaches.
 
-**Suggested fix.** Share the latch by time, and end a scan's slice when a writer waits. Propose a split by saturation.
+**Fix.** After slow readers, the writer gets [a turn without them](../design/writer-turns.md). A hub that saturates its partition for 2 s is split.
 
-**Test.** `test_scans_of_a_hub_do_not_starve_its_updates`, an expected failure.
+**Cost.** Scans of a partition stand still while its writer has a turn, which is at most two thirds of the time. Beside short reads that are slow themselves, all reads of that partition wait for up to 1 ms.
+No format or message changes.
+
+**Tests.** `test_scans_of_a_hub_do_not_starve_its_updates` was the expected failure. It is now in `tests/cluster/test_hub_scans.py`, with the same workload and limit, and repeats a spoiled comparison up to three times;
+without the fix, all four ratios were between 6.5 and 14.5 against a limit of 3. `WriterTurnsTest`, `SharedLatchTest` and `HubDetectorTest` cover the rules.
+
+R17, the hub that throttled ingestion at three sites, may have had this cause. That run was not repeated.

@@ -104,7 +104,7 @@ bool SharedLatch::try_lock() {
 bool SharedLatch::try_drain_readers() {
   const auto has_reader_left = [this] { return blocking_slot_->sequence != blocking_sequence_; };
   if (blocking_slot_ != nullptr && !has_reader_left()) {
-    turns_.record_slow_reader(std::chrono::steady_clock::now());
+    turns_.record_slow_reader(blocking_slot_->priority, std::chrono::steady_clock::now());
     return false;
   }
   if (!spin_until([this] { return waiting_reader_count_ == 0; }, kReaderEntryTimeout)) return false;
@@ -117,18 +117,20 @@ bool SharedLatch::try_drain_readers() {
     blocking_slot_ = &slot;
     blocking_sequence_ = sequence;
     // Scans stop entering after the first timeout, so they need no longer one.
-    const bool is_scan = slot.priority.load(std::memory_order_relaxed) == ReaderPriority::kScan;
+    const ReaderPriority priority = slot.priority.load(std::memory_order_relaxed);
+    const bool is_scan = priority == ReaderPriority::kScan ||
+                         (priority == ReaderPriority::kContinued && turns_.may_refuse_readers());
     if (spin_until(has_reader_left, is_scan ? kScanDrainTimeout : drain_timeout_)) continue;
     if (!is_scan) {
       skipped_admission_count_ = std::min<std::int64_t>(drain_timeout_ / kWaitPerSkippedAdmission,
                                                         kMaxSkippedAdmissionCount);
       drain_timeout_ = std::min(2 * drain_timeout_, kMaxDrainTimeout);
     }
-    turns_.record_slow_reader(std::chrono::steady_clock::now());
+    turns_.record_slow_reader(blocking_slot_->priority, std::chrono::steady_clock::now());
     unlock();
     return false;
   }
-  if (blocking_slot_ != nullptr && turns_.is_active())
+  if (blocking_slot_ != nullptr)
     turns_.record_lock(std::chrono::steady_clock::now(), drain_timeout_ > 2 * kInitialDrainTimeout);
   blocking_slot_ = nullptr;
   drain_timeout_ = kInitialDrainTimeout;

@@ -121,11 +121,13 @@ class SharedLatch {
   bool try_lock();
   void lock();
   void unlock();
-  bool has_turn() const { return turns_.is_active(); }
   // For a writer without further steps, so that readers do not wait for the rest of its turn.
   void end_turn() {
-    if (has_turn()) turns_.end_turn(std::chrono::steady_clock::now());
+    if (turns_.is_active()) turns_.end_turn(std::chrono::steady_clock::now());
   }
+  // Like end_turn, for a writer that has caught up. Has no effect unless has_writer_waited().
+  void end_backlog() { turns_.end_backlog(std::chrono::steady_clock::now()); }
+  bool has_writer_waited() const { return turns_.has_waited(); }
   Duration take_writer_wait_time() { return turns_.take_wait_time(); }
   // For the writer, wherever the data is consistent. If it holds the latch and readers wait, it
   // lets them enter and then locks again. After a slow reader, several calls do nothing, so that

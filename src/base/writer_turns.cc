@@ -17,9 +17,13 @@ bool WriterTurns::refuse_reader(ReaderPriority priority, TimePoint now) {
   return true;
 }
 
-void WriterTurns::record_slow_reader(TimePoint now) {
+void WriterTurns::record_slow_reader(ReaderPriority priority, TimePoint now) {
   // A writer that returns after its timeout has not waited meanwhile.
-  if (wait_start_ == TimePoint() || now >= scan_refusal_end_.load()) wait_start_ = now;
+  if (wait_start_ == TimePoint() || now >= last_attempt_time_ + kWriterTimeout) wait_start_ = now;
+  last_attempt_time_ = now;
+  const bool is_late = backlog_wait_time_ + (now - wait_start_) >= kLateWaitTime;
+  const bool has_turn = phase_ == Phase::kWaiting || phase_ == Phase::kWriterTurn;
+  if (priority != ReaderPriority::kScan && !is_late && !has_turn) return;
   // A preempted reader must not stall the others.
   if (exclusive_end_.load() != TimePoint()) exclusive_end_ = TimePoint();
   if (phase_ != Phase::kWriterTurn) phase_ = Phase::kWaiting;
@@ -31,12 +35,14 @@ void WriterTurns::record_lock(TimePoint now, bool has_competed) {
   if (wait_start_ == TimePoint()) return;
   const Duration wait = now - std::exchange(wait_start_, {});
   wait_time_ += wait;
+  backlog_wait_time_ += wait;
   if (phase_ == Phase::kWaiting) {
     phase_ = Phase::kWriterTurn;
     turn_start_ = now;
     turn_end_ = now + std::clamp(kWriterWeight * wait, kMinTurn, kMaxTurn);
   }
-  if (has_competed) {
+  if (phase_ != Phase::kWriterTurn) return;
+  if (has_competed && backlog_wait_time_ >= kLateWaitTime) {
     const TimePoint exclusive_end = now + std::min(wait, kMaxExclusiveTime);
     exclusive_end_ = exclusive_end;
     turn_end_ = std::max(turn_end_, std::min(exclusive_end, turn_start_ + kMaxTurn));

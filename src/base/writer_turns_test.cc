@@ -7,10 +7,10 @@ namespace {
 
 class WriterTurnsTest : public testing::Test {
  protected:
-  void wait_for_readers(Duration duration, bool has_competed = false) {
+  void wait_for_readers(Duration duration, ReaderPriority priority = ReaderPriority::kScan) {
     for (const auto end = now_ + duration; now_ < end; now_ += 50us)
-      turns_.record_slow_reader(now_);
-    turns_.record_lock(now_, has_competed);
+      turns_.record_slow_reader(priority, now_);
+    turns_.record_lock(now_, priority == ReaderPriority::kNormal);
   }
   // Runs steps of the writer, and returns the length of its turn.
   Duration run_writer_turn() {
@@ -55,7 +55,7 @@ TEST_F(WriterTurnsTest, ScansGetNoTurnUnlessOneWasRefused) {
 }
 
 TEST_F(WriterTurnsTest, ScansEnterOnceTheWriterHasEndedOrIsAbsent) {
-  turns_.record_slow_reader(now_);
+  turns_.record_slow_reader(ReaderPriority::kScan, now_);
   EXPECT_TRUE(is_refused(ReaderPriority::kScan));
   EXPECT_FALSE(is_refused(ReaderPriority::kScan, WriterTurns::kWriterTimeout));
   turns_.record_lock(now_, false);
@@ -64,14 +64,27 @@ TEST_F(WriterTurnsTest, ScansEnterOnceTheWriterHasEndedOrIsAbsent) {
   EXPECT_FALSE(turns_.may_refuse_readers());
 }
 
+TEST_F(WriterTurnsTest, OtherReadsYieldOnlyWhileTheWriterIsLate) {
+  for (int count = 0; count < 2; ++count) {
+    wait_for_readers(3ms, ReaderPriority::kContinued);
+    EXPECT_FALSE(is_refused(ReaderPriority::kContinued));
+    wait_for_readers(3ms, ReaderPriority::kContinued);
+    EXPECT_TRUE(is_refused(ReaderPriority::kContinued));
+    turns_.end_backlog(now_);
+    EXPECT_EQ(turns_.take_wait_time(), 6ms);
+  }
+}
+
 TEST_F(WriterTurnsTest, CompetingShortReadsWaitForAsLongAsTheWriterHas) {
-  wait_for_readers(300us, true);
+  wait_for_readers(4800us, ReaderPriority::kNormal);
+  EXPECT_FALSE(is_refused(ReaderPriority::kNormal));
+  wait_for_readers(300us, ReaderPriority::kNormal);
   EXPECT_TRUE(is_refused(ReaderPriority::kNormal, 299us));
   EXPECT_FALSE(is_refused(ReaderPriority::kNormal, 300us));
-  wait_for_readers(1s, true);
+  wait_for_readers(1s, ReaderPriority::kNormal);
   EXPECT_TRUE(is_refused(ReaderPriority::kNormal));
   EXPECT_FALSE(is_refused(ReaderPriority::kNormal, WriterTurns::kMaxExclusiveTime));
-  turns_.record_slow_reader(now_);
+  turns_.record_slow_reader(ReaderPriority::kScan, now_);
   EXPECT_FALSE(is_refused(ReaderPriority::kNormal));
 }
 

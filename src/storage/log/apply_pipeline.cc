@@ -116,7 +116,7 @@ ApplyPipeline::StepResult ApplyPipeline::run_step(ApplyTask& task) {
   if (application.is_done() || partition->needs_region())
     replica.publish_maintenance_needs(replica_set_.get_maintenance_limits());
   if (application.is_done()) {
-    if (latch.has_turn() && !has_next_task(task)) latch.end_turn();
+    if (latch.has_writer_waited() && !has_next_task(task)) latch.end_backlog();
     return StepResult::kDone;
   }
   return has_suspended_reader ? StepResult::kYielded : StepResult::kProgressed;

@@ -13,7 +13,7 @@ constexpr std::size_t kMaxWarmingPayloadBytes = 16 << 10;
 // A longer text may take longer to compile than its read to finish.
 constexpr std::size_t kMaxRestartedTextBytes = 8 << 10;
 // After this many slices, an interactive read waits for the turns of a partition's writer.
-constexpr std::int64_t kMinScanSliceCount = 4;
+constexpr std::int64_t kMinContinuedSliceCount = 4;
 
 Result<std::uint64_t> count_suppressed_upserts(const Snapshot& snapshot, std::string_view request) {
   const Result<SuppressionLookup> lookup = decode_from_string<SuppressionLookup>(request);
@@ -90,15 +90,20 @@ std::optional<std::string> ReadExecution::make_warming_payload() const {
   return fragment_->add_query_text(read_.request.payload);
 }
 
+ReaderPriority ReadExecution::get_latch_priority() const {
+  if (slice_count_ >= kMaxShortSliceCount || has_own_plan()) return ReaderPriority::kScan;
+  return slice_count_ >= kMinContinuedSliceCount ||
+                 read_.request.priority == ReadPriority::kBackground
+             ? ReaderPriority::kContinued
+             : ReaderPriority::kNormal;
+}
+
 bool ReadExecution::run_slice(WorkBudget work_budget) {
   if (read_.request.kind == ReadKind::kSuppressionCount) {
     slice_work_ = 0;  // The read was charged for its payload.
     return true;
   }
-  const bool is_scan =
-      read_.request.priority == ReadPriority::kBackground || slice_count_ >= kMinScanSliceCount;
-  const ReaderPriorityScope priority_scope(is_scan ? ReaderPriority::kScan
-                                                   : ReaderPriority::kNormal);
+  const ReaderPriorityScope priority_scope(get_latch_priority());
   slice_work_ = work_budget;
   if (exporter_) {
     if (!run_export_slice(work_budget)) return false;

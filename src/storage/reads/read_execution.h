@@ -16,6 +16,9 @@
 
 namespace epochgraph::storage {
 
+// An interactive read moves to the background after this many slices.
+inline constexpr std::int64_t kMaxShortSliceCount = 128;
+
 // A ReadRequest with the server's own bookkeeping.
 struct AcceptedRead {
   ServerId sender;
@@ -82,6 +85,7 @@ class ReadExecution final : private PartitionProvider {
  private:
   PartitionProvider& get_provider() { return *this; }
   const Partition* find_partition(PartitionId id, Epoch epoch) override;
+  ReaderPriority get_latch_priority() const;
   bool run_export_slice(WorkBudget work_budget);
   void end_fragment_slice();
 

@@ -7,10 +7,8 @@ namespace {
 
 // Every short read can wait for one background slice in each of its rounds.
 constexpr WorkBudget kBackgroundSliceBudget = 5'000;
-// An interactive read moves to the background after this many slices.
-constexpr std::int64_t kMaxShortSliceCount = 128;
-// Or sooner, once it has run for this long and may restart on a thread: its slices are slow.
-constexpr Duration kMaxShortReadTime = 10ms;
+// A read with slow slices is long after this time, if it may restart on a thread.
+constexpr Duration kMaxShortReadTime = 50ms;
 // Only the first reads of a queue take turns by slice, which keeps their state in the CPU cache.
 constexpr std::size_t kMaxInterleavedReads = 4;
 // After this many slices a long read goes to the back of its queue. One that aggregates never fills
