@@ -23,6 +23,9 @@ constexpr int kPausePerLostTime = 16;
 // Interrupts take less than this part of an otherwise idle core.
 constexpr int kIgnoredLossDivisor = 50;
 constexpr Duration kMaxOwedPause = 100ms;
+// For this long after a contended task, only reads with this many slices restart.
+constexpr Duration kContentionTimeout = 200ms;
+constexpr std::int64_t kMinContendedSliceCount = 512;
 
 Duration get_thread_cpu_time() {
   timespec time{};
@@ -42,12 +45,17 @@ Duration ContentionPacer::compute_pause(Duration run_time, Duration cpu_time,
   const Duration lost_time =
       std::max<Duration>(run_time - run_time / kIgnoredLossDivisor - cpu_time, 0s);
   owed_pause_ = std::min(owed_pause_ + kPausePerLostTime * lost_time, kMaxOwedPause);
+  if (min_cpu_percent == 100) owed_pause_ = {};
   const Duration pause = std::min(owed_pause_, compute_background_pause(run_time, min_cpu_percent));
   owed_pause_ -= pause;
   return pause;
 }
 
 bool ScanRunner::can_add_execution(const ReadExecution& execution) const {
+  if (execution.get_slice_count() < kMinContendedSliceCount &&
+      loop_.get_iteration_time() < contention_end_time_) {
+    return false;
+  }
   return replicas_.get_worker_count() > 0 && get_read_count() < kMaxReadCount &&
          execution.can_restart() &&
          (added_count_ > 0 || replicas_.get_scan_thread_limit().can_add_reader());
@@ -106,9 +114,12 @@ void ScanRunner::finish_task(std::list<ScanTask>::iterator position) {
   tasks_.erase(position);
   task.execution->add_cpu_time(task.run_time);
   Duration pause{};
-  if (listener_.has_interactive_load(loop_.get_time()))
+  const MonotonicTime now = loop_.get_time();
+  if (replicas_.get_scan_thread_limit().has_interactive_load(now)) {
     pause =
         pacer_.compute_pause(task.run_time, task.cpu_time, settings_.background_read_cpu_percent);
+    contention_end_time_ = pacer_.is_contended() ? now + kContentionTimeout : MonotonicTime();
+  }
   if (task.execution->is_blocked()) pause = std::max(pause, kLatchRetryDelay);
   if (task.is_complete && !task.is_removed) {
     listener_.handle_end(std::move(task.execution), ReadStatus::kOk);

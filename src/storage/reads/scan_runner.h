@@ -23,8 +23,6 @@ class ReadListener {
   virtual void handle_end(ExecutionPtr execution, ReadStatus status) = 0;
   // Follows slices that leave the execution incomplete.
   virtual void handle_progress(const ReadExecution& execution) = 0;
-  // True if short reads have arrived shortly before `now`.
-  virtual bool has_interactive_load(MonotonicTime now) const = 0;
 };
 
 // The pause that limits work of `run_time` to `cpu_percent` of the time.
@@ -35,6 +33,8 @@ class ContentionPacer {
  public:
   // After a task that was on a CPU for `cpu_time` of its `run_time`.
   Duration compute_pause(Duration run_time, Duration cpu_time, std::int64_t min_cpu_percent);
+  // True if the last pause was limited by `min_cpu_percent`.
+  bool is_contended() const { return owed_pause_ > Duration(); }
 
  private:
   Duration owed_pause_{};  // Preemptions are rare and long, so one is spread over several tasks.
@@ -47,6 +47,10 @@ class ScanRunner {
              ReadListener& listener)
       : loop_(loop), settings_(settings), replicas_(replicas), listener_(listener) {}
 
+  void record_interactive_read(MonotonicTime now) {
+    replicas_.get_scan_thread_limit().record_interactive_read(now);
+  }
+  // Also false if the restart would probably lose more than it gains.
   bool can_add_execution(const ReadExecution& execution) const;
   // Restarts it. Requires can_add_execution(*execution).
   void add_execution(ExecutionPtr execution);
@@ -81,6 +85,7 @@ class ScanRunner {
   std::size_t thread_count_ = 0;  // Those with a task, and those that pause after one.
   std::uint64_t added_count_ = 0;
   ContentionPacer pacer_;
+  MonotonicTime contention_end_time_;  // Until then, no core is assumed to be idle.
 };
 
 }  // namespace epochgraph::storage

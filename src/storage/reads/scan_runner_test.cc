@@ -12,9 +12,11 @@ TEST(ContentionPacerTest, PausesOnlyAfterPreemptionAndKeepsTheMinimumShare) {
   EXPECT_EQ(pacer.compute_pause(2ms, 1980us, 20), 0s);
   EXPECT_EQ(pacer.compute_pause(2ms, 1860us, 20), 1600us);
   EXPECT_EQ(pacer.compute_pause(2ms, 960us, 20), 8ms);
+  EXPECT_TRUE(pacer.is_contended());
   EXPECT_EQ(pacer.compute_pause(2ms, 2ms, 20), 8ms);
   EXPECT_EQ(pacer.compute_pause(2ms, 2ms, 20), 0s);
   EXPECT_EQ(pacer.compute_pause(2ms, 1ms, 100), 0s);
+  EXPECT_FALSE(pacer.is_contended());
 }
 
 class ScanRunnerTest : public StorageTest {

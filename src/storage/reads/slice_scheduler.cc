@@ -14,7 +14,6 @@ constexpr std::size_t kMaxInterleavedReads = 4;
 // After this many slices a long read goes to the back of its queue. One that aggregates never fills
 // its page, and would otherwise keep its turn until its deadline.
 constexpr std::int64_t kLongSlicesPerTurn = 64;
-constexpr Duration kInteractiveLoadTimeout = 100ms;
 // A restart compiles a plan, which takes about as long as this many slices.
 constexpr std::int64_t kMinRestartSliceCount = 16;
 constexpr Duration kLatchRetryDelay = 50us;
@@ -55,10 +54,6 @@ SliceScheduler::SliceScheduler(EventLoop& loop, const StorageSettings& settings,
       short_slice_timer_(loop, [this] { run_short_slice(); }),
       long_pause_timer_(loop, [this] { schedule_slices(); }),
       scan_runner_(loop, settings, replicas, *this) {}
-
-bool SliceScheduler::has_interactive_load(MonotonicTime now) const {
-  return now < last_interactive_read_time_ + kInteractiveLoadTimeout;
-}
 
 bool SliceScheduler::has_capacity_for(const ReadExecution& execution) const {
   const std::deque<ExecutionPtr>& queue = is_interactive(execution) ? short_reads_ : long_reads_;
@@ -112,7 +107,7 @@ void SliceScheduler::run_long_slice() {
   run_next_slice(long_reads_);
   is_long_slice_posted_ = false;
   const std::int64_t percent = settings_.background_read_cpu_percent;
-  if (percent < 100 && has_interactive_load(start_time)) {
+  if (percent < 100 && start_time < last_interactive_read_time_ + kInteractiveLoadTimeout) {
     // Elapsed time includes preemption, so the pauses grow on a busy machine.
     long_pause_timer_.start_if_idle(
         compute_background_pause(loop_.get_time() - start_time, percent));

@@ -38,7 +38,10 @@ class SliceScheduler final : private ReadListener {
   void remove_reads(absl::FunctionRef<bool(const AcceptedRead&)> is_removed);
   // Ends the reads whose deadline has passed.
   void expire_reads();
-  void record_interactive_read(MonotonicTime now) { last_interactive_read_time_ = now; }
+  void record_interactive_read(MonotonicTime now) {
+    last_interactive_read_time_ = now;
+    scan_runner_.record_interactive_read(now);
+  }
 
   bool has_short_reads() const { return !short_reads_.empty(); }
   std::size_t get_read_count() const { return short_reads_.size() + count_long_reads(); }
@@ -49,7 +52,6 @@ class SliceScheduler final : private ReadListener {
     on_end_(std::move(execution), status);
   }
   void handle_progress(const ReadExecution& execution) override { on_progress_(execution); }
-  bool has_interactive_load(MonotonicTime now) const override;
 
   std::size_t count_long_reads() const {
     return long_reads_.size() + scan_runner_.get_read_count();
