@@ -104,6 +104,13 @@ void Replica::record_applied_epoch(const RetainedEpoch& epoch, TimestampMs times
   publish_progress();
 }
 
+void Replica::record_apply_time(MonotonicTime arrival_time, MonotonicTime now) {
+  // A shorter time is mostly the wait for a thread, and for the epoch's other replicas.
+  constexpr Duration kMinLateDelay = 20ms;
+  if (now - arrival_time < kMinLateDelay) return;
+  late_time_ += now - std::max(arrival_time, std::exchange(last_late_apply_time_, now));
+}
+
 void Replica::record_wal_sync(WalPosition synced_position) {
   while (!unsynced_epochs_.empty() && unsynced_epochs_.front().wal_position <= synced_position) {
     restart_epoch_ = std::max(restart_epoch_, unsynced_epochs_.front().position.epoch);

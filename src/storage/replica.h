@@ -4,7 +4,6 @@
 // Invariant: checkpoint epoch <= restart epoch <= durable epoch <= applied epoch.
 #pragma once
 
-#include <algorithm>
 #include <atomic>
 #include <compare>
 #include <cstdint>
@@ -87,10 +86,10 @@ class Replica {
   // Called after the partition has applied `epoch`. `has_changes` is false for an empty slice.
   void record_applied_epoch(const RetainedEpoch& epoch, TimestampMs timestamp,
                             std::uint64_t graph_bytes, bool has_changes);
-  // The time from the arrival of a live epoch until this replica had applied it.
-  void record_apply_delay(Duration delay) { min_apply_delay_ = std::min(min_apply_delay_, delay); }
-  // Of the calls since the previous one of this function. Duration::max() without any.
-  Duration take_min_apply_delay() { return std::exchange(min_apply_delay_, Duration::max()); }
+  // Called when the replica has applied a live epoch.
+  void record_apply_time(MonotonicTime arrival_time, MonotonicTime now);
+  // The time since the previous call during which it was applying late epochs.
+  Duration take_late_time() { return std::exchange(late_time_, {}); }
   // All WAL records before `synced_position` are durable.
   void record_wal_sync(WalPosition synced_position);
   void record_checkpoint(const RetainedEpoch& epoch);
@@ -160,7 +159,8 @@ class Replica {
   std::uint64_t collected_memory_bytes_ = 0;
   std::optional<ServerId> copy_source_;
   std::uint64_t hashed_sample_count_ = 0;
-  Duration min_apply_delay_ = Duration::max();
+  MonotonicTime last_late_apply_time_;
+  Duration late_time_{};
   bool is_collection_overdue_ = false;
   bool is_dropped_ = false;
 };

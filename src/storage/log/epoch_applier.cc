@@ -187,7 +187,7 @@ bool EpochApplier::record_finished_tasks(const QueuedEpoch& epoch) {
     Replica& replica = *replicas_[task->queue_index];
     if (!task->is_done || replica.get_position() != delivered.previous) continue;
     task->application.record_result();
-    replica.record_apply_delay(context_.loop.get_iteration_time() - epoch.pending.enqueue_time);
+    replica.record_apply_time(epoch.pending.enqueue_time, context_.loop.get_iteration_time());
     ++context_.metrics.applied_epoch_count;
     if (delivered.is_digest_epoch) events_.handle_digest_epoch(replica);
     has_advanced = true;

@@ -12,8 +12,8 @@ constexpr double kMinBusySeconds = 0.5;
 constexpr double kMinUpdateShare = 1.0 / 6;
 // A merge must copy edges much faster than they change.
 constexpr double kMergeRateWeight = 4;
-// A writer is saturated if it applies no epoch sooner than this after its arrival.
-constexpr Duration kMinSaturatedDelay = 50ms;
+// Of a saturated writer's time. Producers that wait for their acknowledgements leave it gaps.
+constexpr double kMinLateShare = 2.0 / 3;
 // Longer than a partition needs for the backlog of a pause of 10 s.
 constexpr Duration kMinSaturationTime = 2s;
 // Of the partition's updates. A split then at least halves the writer's work.
@@ -22,18 +22,14 @@ constexpr double kMinReaderWaitShare = 0.25;
 
 }  // namespace
 
-bool HubDetector::saturates_partition(const HubSample& candidate, Duration elapsed_time) const {
-  const WriterLoad& writer = candidate.writer;
-  if (writer.min_apply_delay < kMinSaturatedDelay || writer.is_behind_majority ||
-      candidate.update_share < kMinSaturatingShare) {
-    return false;
-  }
+bool HubDetector::is_saturated(const LoadWindow& window) const {
+  if (window.late_time < kMinLateShare * window.elapsed_time) return false;
   // Every import saturates a partition, but not by its readers.
-  const bool waits_for_readers = writer.reader_wait_time >= kMinReaderWaitShare * elapsed_time;
-  const double update_count = static_cast<double>(candidate.update_count) -
-                              (waits_for_readers ? 0 : static_cast<double>(candidate.degree_growth));
+  const bool waits_for_readers =
+      window.reader_wait_time >= kMinReaderWaitShare * window.elapsed_time;
+  const double rate = (window.update_count - (waits_for_readers ? 0 : window.degree_growth)) /
+                      std::chrono::duration<double>(window.elapsed_time).count();
   // A quieter node would be merged again.
-  const double rate = update_count / std::chrono::duration<double>(elapsed_time).count();
   return compute_threshold_ratio({.updates_per_second = rate}) >= 1;
 }
 
@@ -42,7 +38,7 @@ std::vector<NodeKey> HubDetector::select_hubs(std::span<const HubSample> candida
   const auto min_rate = static_cast<double>(settings_.hub_split_updates_per_second);
   const double min_update_count = min_rate * std::chrono::duration<double>(elapsed_time).count();
   std::map<NodeKey, double> previous_counts = std::exchange(update_counts_, {});
-  std::map<NodeKey, Duration> previous_times = std::exchange(saturation_times_, {});
+  std::map<NodeKey, LoadWindow> previous_windows = std::exchange(windows_, {});
   std::vector<HubCandidate> hubs;
   for (const HubSample& candidate : candidates) {
     // Growth counts toward hub_split_degree instead, since its rate during an import means nothing.
@@ -53,9 +49,15 @@ std::vector<NodeKey> HubDetector::select_hubs(std::span<const HubSample> candida
       update_counts_[candidate.key] = previous_counts[candidate.key] + update_count;
       is_hub = is_hub || update_counts_[candidate.key] >= min_rate * kMinBusySeconds;
     }
-    if (saturates_partition(candidate, elapsed_time)) {
-      saturation_times_[candidate.key] = previous_times[candidate.key] + elapsed_time;
-      is_hub = is_hub || saturation_times_[candidate.key] >= kMinSaturationTime;
+    if (candidate.update_share >= kMinSaturatingShare && !candidate.writer.is_behind_majority) {
+      LoadWindow& window = windows_[candidate.key] = previous_windows[candidate.key];
+      window.elapsed_time += elapsed_time;
+      window.late_time += candidate.writer.late_time;
+      window.reader_wait_time += candidate.writer.reader_wait_time;
+      window.update_count += static_cast<double>(candidate.update_count);
+      window.degree_growth += static_cast<double>(candidate.degree_growth);
+      if (window.elapsed_time >= kMinSaturationTime)
+        is_hub = is_saturated(std::exchange(window, {})) || is_hub;
     }
     if (is_hub) hubs.push_back(candidate);
   }

@@ -13,8 +13,8 @@ namespace epochgraph::storage {
 
 // Of one replica, since the previous call of HubDetector::select_hubs.
 struct WriterLoad {
-  Duration min_apply_delay{};      // See Replica::take_min_apply_delay.
-  Duration reader_wait_time{};     // See WriterTurns::take_wait_time.
+  Duration late_time{};             // See Replica::take_late_time.
+  Duration reader_wait_time{};      // See WriterTurns::take_wait_time.
   bool is_behind_majority = false;  // Its backlog then throttles no ingestion.
 };
 
@@ -33,13 +33,22 @@ class HubDetector {
   double compute_threshold_ratio(const FragmentLoad& load) const;
 
  private:
-  bool saturates_partition(const HubSample& candidate, Duration elapsed_time) const;
+  // Sums over consecutive samples of one node.
+  struct LoadWindow {
+    Duration elapsed_time{};
+    Duration late_time{};
+    Duration reader_wait_time{};
+    double update_count = 0;
+    double degree_growth = 0;
+  };
+
+  bool is_saturated(const LoadWindow& window) const;
 
   const StorageSettings& settings_;
   // For each node above the rate threshold: its updates since it was last below.
   std::map<NodeKey, double> update_counts_;
-  // For each node that saturates its partition: for how long it has.
-  std::map<NodeKey, Duration> saturation_times_;
+  // For each node that has most updates of its partition.
+  std::map<NodeKey, LoadWindow> windows_;
 };
 
 }  // namespace epochgraph::storage

@@ -34,18 +34,18 @@ TEST(HubDetectorTest, IgnoresImportsAndLoadsThatOnePartitionHandles) {
 
 TEST(HubDetectorTest, SelectsASlowerNodeThatSaturatesItsPartition) {
   const HubCandidate updated{.update_count = 30'000, .update_share = 0.8};
-  const WriterLoad saturated{.min_apply_delay = 80ms};
+  const WriterLoad saturated{.late_time = 200ms};
   EXPECT_EQ(find_selection_time(updated, saturated), 2s);
-  EXPECT_EQ(find_selection_time(updated, {.min_apply_delay = 5ms}), 0s);
-  EXPECT_EQ(find_selection_time(updated, {.min_apply_delay = 1s, .is_behind_majority = true}), 0s);
+  EXPECT_EQ(find_selection_time(updated, {.late_time = 125ms}), 0s);
+  EXPECT_EQ(find_selection_time(updated, {.late_time = 250ms, .is_behind_majority = true}), 0s);
   EXPECT_EQ(find_selection_time({.update_count = 30'000, .update_share = 0.3}, saturated), 0s);
   EXPECT_EQ(find_selection_time({.update_count = 10'000, .update_share = 0.8}, saturated), 0s);
 }
 
 TEST(HubDetectorTest, SelectsAGrowingNodeOnlyIfReadersSaturateItsPartition) {
   const HubCandidate growing{.update_count = 60'000, .update_share = 0.8, .degree_growth = 60'000};
-  EXPECT_EQ(find_selection_time(growing, {.min_apply_delay = 80ms, .reader_wait_time = 10ms}), 0s);
-  EXPECT_EQ(find_selection_time(growing, {.min_apply_delay = 80ms, .reader_wait_time = 90ms}), 2s);
+  EXPECT_EQ(find_selection_time(growing, {.late_time = 200ms, .reader_wait_time = 10ms}), 0s);
+  EXPECT_EQ(find_selection_time(growing, {.late_time = 200ms, .reader_wait_time = 90ms}), 2s);
 }
 
 }  // namespace

@@ -46,7 +46,7 @@ void HubService::send_statistics() {
     const PartitionLock partition = replica->lock_partition();
     const std::vector<HubCandidate> nodes = partition->take_hub_candidates();
     const std::vector<FragmentLoad> loads = partition->take_fragment_loads(kMaxLoadCount);
-    const WriterLoad writer{replica->take_min_apply_delay(),
+    const WriterLoad writer{replica->take_late_time(),
                             partition->get_latch().take_writer_wait_time(),
                             replica->get_applied_epoch() < replica_set_.get_closed_epoch()};
     // A replica that is catching up applies faster than events arrive.
