@@ -63,11 +63,39 @@ or a third of `erasure_delay_ms` if that is less.
 
 ## Measurements
 
-They follow in the next commit.
+All are from 8 CPUs of a shared machine, with one replica of 8 partitions, the checkout profile with 52% of the payments on one merchant, and a timeout of 200 ms. Old is `625fee8b`.
+New is this design before its last rebase. The parts were not measured alone, and the driver's answers were not checked.
+
+Failed checkouts of about 1,500 in the first 3 s, on a hub of 5 million edges beside 2,000 events/s, in alternating runs. `retention_ms` was 3,000, and the pause 6 s.
+
+| After | Old | New |
+| --- | --- | --- |
+| A load, with a new set | 63; 132 | 0; 50; 0 |
+| A restart of all nodes | 138; 156 | 0; 22; 0 |
+| A pause | 86; 109 | 0; 62; 0 |
+| Seconds from the restart until `/readyz` passes | 8.0; 8.2 | 9.5; 10.6; 8.0 |
+
+All old failures were in the first second. Those of the second new run were spread over six of its nine seconds, and **their cause is unknown**. The machine was heavily loaded.
+A later run on a hub of 2 million edges looked for lost aggregates: in each phase of 1,600 checkouts, no feature read more than 1.6 million edges in all, which is less than one scan of the hub.
+
+One run each on a hub of 15 million edges with 20,000 updates/s, at 500 checkouts/s for 20 s. After 6 s a `PUT` replaced one tiled feature and one distinct count.
+
+| | Old | New |
+| --- | --- | --- |
+| Failed in the first two seconds | 481 | 1 |
+| Failed from the `PUT` on | 467 | 1 |
+| Duration of the `PUT`, s | 0.0 | 4.9 |
+| Worst second's p99 during that build, ms | | 20 |
+| Idle cores afterwards | 0.050 | 0.062 |
+| Resident memory, MB | 3,683 | 3,718 |
+
+With 1.1 times the reserve available, 9 of 7,500 checkouts failed, all in one second, in one run. CRASH-105 had half of them fail.
 
 ## Wrong guesses
 
 - The first version built a new list at the closed epoch that the storage server knew. That can precede the list's node, so it found nothing and counted as built. A task now waits for the epoch of its search.
+- A `PUT` waited for the storage servers in each attempt, so 20 concurrent ones kept conflicting. It now waits once.
+- The end of an upgrade would have failed `/readyz` on all gateways, since every replica then reports its first build. Reading the code found that; no test shows it.
 - A test expected tiles for a lone `min`. The planner makes that a scan with a bound, which has none.
 
 ## Not reached
@@ -83,3 +111,4 @@ They follow in the next commit.
 
 `tests/cluster/queries/test_aggregate_builds.py` requires warm first reads of eight query shapes after a `PUT`, a restart and a bulk load; of three after 2.5 retention periods; and beside the throttle.
 It compares answers with scans while builds run beside updates and node deletes. `aggregate_builder_test.cc` runs the builder in the simulator.
+`ReadersAgreeWithScansBesideABackgroundBuild` runs a building thread beside three readers and the writer, and passed under ThreadSanitizer. The cluster tests were not run under it.

@@ -4,6 +4,8 @@
 #include <random>
 #include <thread>
 
+#include "graph/distinct/distinct_count.h"
+#include "graph/partials/background_build.h"
 #include "graph/partials/step_lock.h"
 #include "graph/partials/test_folder.h"
 
@@ -11,23 +13,60 @@ namespace epochgraph::graph_test::single_partition {
 namespace {
 
 // The parameter is true if the folder adds whole blocks.
-class ConcurrentFoldTest : public FoldTest, public testing::WithParamInterface<bool> {};
+class ConcurrentFoldTest : public FoldTest, public testing::WithParamInterface<bool> {
+ protected:
+  void compare_readers_with_scans(bool has_builder);
+
+  // Builds or updates both sets of tiles and a sliding window. Returns true if all are stored.
+  bool run_background_builds(std::atomic<std::uint64_t>& pinned_epoch) {
+    {
+      const ReadLatchScope latch_scope;
+      partition_.get_latch().hold_shared();
+      pinned_epoch = partition_.get_applied_epoch().value;
+    }
+    const Epoch epoch(pinned_epoch);
+    const PropertyFilter window{kAt, {Scalar::make_timestamp(0)}};
+    EdgeScan scan = make_incoming_scan(kHub);
+    scan.filters = {&window, 1};
+    std::array<BackgroundBuild, 3> builds;
+    for (std::size_t index = 0; index < 2; ++index) {
+      thread_background_build = &builds[index];
+      AmountFolder folder(std::to_string(index), GetParam());
+      scan.folder = &folder;
+      EXPECT_EQ(sum_visited_amounts(epoch, scan) + folder.reported.sum, 0);
+    }
+    thread_background_build = &builds[2];
+    scan.folder = nullptr;
+    for (DistinctCount count; !count.is_done();) {
+      const ReadLatchScope latch_scope;
+      partition_.get_latch().hold_shared();
+      WorkBudget budget = 1000;
+      partition_.get_snapshot(epoch)->advance_distinct_count(scan, {.property = kAmount}, count,
+                                                             budget);
+    }
+    thread_background_build = nullptr;
+    partition_.take_changed_incarnations();
+    return std::ranges::all_of(builds, &BackgroundBuild::is_stored);
+  }
+};
 
 INSTANTIATE_TEST_SUITE_P(Blocks, ConcurrentFoldTest, testing::Bool());
 
-TEST_P(ConcurrentFoldTest, ReadersAtDifferentEpochsAgreeWithScans) {
+void ConcurrentFoldTest::compare_readers_with_scans(bool has_builder) {
   constexpr int kReaderCount = 3;
   constexpr int kReadCount = 150;
-  constexpr int kInitialEdgeCount = 4000;
+  // The window of a distinct count needs a longer list.
+  const int initial_edge_count = has_builder ? 6000 : 4000;
   constexpr int kNeighborCount = 997;
   std::int64_t next_id = 0;
   const auto write_edge = [&](std::int64_t id, std::int64_t amount) {
     upsert_edge(1 + id % kNeighborCount, kHub, id, id, amount);
   };
-  for (; next_id < kInitialEdgeCount; ++next_id) write_edge(next_id, next_id);
+  for (; next_id < initial_edge_count; ++next_id) write_edge(next_id, next_id);
   commit_epoch();
 
-  std::array<std::atomic<std::uint64_t>, kReaderCount> pinned_epochs{1, 1, 1};
+  std::array<std::atomic<std::uint64_t>, kReaderCount + 1> pinned_epochs{
+      1, 1, 1, has_builder ? 1 : UINT64_MAX};
   std::atomic<int> started_read_count = 0;
   std::atomic<int> written_epoch_count = 0;
   std::atomic<int> folded_read_count = 0;
@@ -64,6 +103,16 @@ TEST_P(ConcurrentFoldTest, ReadersAtDifferentEpochsAgreeWithScans) {
   for (int index = 0; index < kReaderCount; ++index)
     readers[index] = std::jthread(run_reader, index);
 
+  if (has_builder) {
+    readers.emplace_back([&] {
+      for (int epoch_count = 0; epoch_count < kReaderCount * kReadCount;) {
+        written_epoch_count.wait(epoch_count);
+        epoch_count = written_epoch_count;
+        run_background_builds(pinned_epochs.back());
+      }
+    });
+  }
+
   std::mt19937 random(kReaderCount);
   while (written_epoch_count < kReaderCount * kReadCount) {
     started_read_count.wait(written_epoch_count);
@@ -85,6 +134,19 @@ TEST_P(ConcurrentFoldTest, ReadersAtDifferentEpochsAgreeWithScans) {
   readers.clear();
   EXPECT_GT(folded_read_count, kReaderCount * kReadCount / 2);
   EXPECT_EQ(block_count > 0, GetParam());
+  if (!has_builder) return;
+  // The first builds only start the list's log, and the thread may have run only once.
+  write_edge(next_id, 1);
+  commit_epoch();
+  EXPECT_TRUE(run_background_builds(pinned_epochs.back()));
+}
+
+TEST_P(ConcurrentFoldTest, ReadersAtDifferentEpochsAgreeWithScans) {
+  compare_readers_with_scans(false);
+}
+
+TEST_P(ConcurrentFoldTest, ReadersAgreeWithScansBesideABackgroundBuild) {
+  compare_readers_with_scans(true);
 }
 
 TEST_P(ConcurrentFoldTest, ReaderEndsItsStepWhileAnotherUpdatesTheTiles) {
