@@ -269,20 +269,24 @@ void ReplicatedStore::add_suppression(const Record& record, const SuppressionTim
                                       WorkBudget& budget) {
   auto [deadline, key] = read_suppression(record, time.timestamp);
   std::int64_t delay_ms = record.operation == Operation::kDeleteNode ? catalog_->pending_gap_ms : 0;
+  const bool has_bounds = catalog_->cluster_version >= kFifthClusterVersion;
   const ReplicatedColumn& column = ensure_column({key.label, kSuppressionProperty});
   if (const Scalar stored = column.get_value(key, open_epoch_); !stored.is_null()) {
     const TimestampMs old_deadline = time.resolve_deadline(stored.bits);
     // A confirmation could move a relative deadline past `old_deadline`.
     if (old_deadline >= deadline + delay_ms) return;
     // The result ends no earlier than either deadline, with a confirmation or without.
-    const TimestampMs max_deadline =
-        std::max(deadline + delay_ms, old_deadline + time.compute_remaining_delay_ms(stored.bits));
+    const bool is_old_unbounded =
+        stored.bits >= SuppressionTime::kMinUnboundedDeadline && stored.bits < kMinTimestampMs;
+    const std::int64_t old_delay_ms = has_bounds && is_old_unbounded
+                                          ? catalog_->pending_gap_ms
+                                          : time.compute_remaining_delay_ms(stored.bits);
+    const TimestampMs max_deadline = std::max(deadline + delay_ms, old_deadline + old_delay_ms);
     deadline = std::max(deadline, old_deadline);
     delay_ms = max_deadline - deadline;
     suppressions_.erase({stored.bits, key});
   }
-  const auto max_delay_ms =
-      catalog_->cluster_version >= kFifthClusterVersion ? std::optional(delay_ms) : std::nullopt;
+  const auto max_delay_ms = has_bounds ? std::optional(delay_ms) : std::nullopt;
   store_deadline(key, delay_ms > 0 ? time.make_relative_deadline(deadline, max_delay_ms) : deadline,
                  budget);
 }
