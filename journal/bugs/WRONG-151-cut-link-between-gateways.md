@@ -21,7 +21,7 @@ A gateway also ignored the epoch while its feed lacked it, although an earlier u
 | Read the newest epoch while a peer is silent | Every stall beside a stopped gateway would move all default reads. |
 
 **Cost.** In a stall, a rollback after an unclosed epoch takes one more confirmed probe. In a cluster with bounded Bolt queries, an election or a lost gateway makes the next Bolt transactions wait until one epoch has closed.
-In a stall they read that epoch with `closed: false`, unless a partition's running replicas have lacked it for 1 s; within that second, a query of that partition waits for it, and so does a session that got its bookmark.
+In a stall they read that epoch with `closed: false`, unless a partition's running replicas have lacked it for 1 s; within that second, a query of that partition [can fail](CRASH-261-default-bolt-reads-in-a-stall.md), and so can a session that got its bookmark.
 HTTP requests, and so checkouts, are unaffected. Two messages have a new field from cluster version 5 on.
 
 **Limits.** A new leader learns that the epoch is tracked from the gateways, so a restart of all gateways together with an election forgets it. A gateway that reaches the leader only through a relay, and restarts within 1 s, goes unnoticed. Neither has a test.

@@ -363,6 +363,17 @@ TEST_F(ReadDispatcherTest, FailsAtOnceAboveTheEpochOfAStalledPartition) {
   EXPECT_EQ(start_read(cluster.closed_epoch + 1).get_error().code, ErrorCode::kUnavailable);
 }
 
+TEST_F(ReadDispatcherTest, ReadsAboveTheReportedEpochOfAReplicaThatFollowsTheLog) {
+  cluster.is_closing = false;
+  cluster.run_for(1s);
+  cluster.health.stalled_partitions = {{PartitionId(0), cluster.get_committed_epoch()}};
+  const Epoch epoch = cluster.commit_epoch({{"orders", 1}});
+  cluster.run_for(100ms);
+  EXPECT_TRUE(start_read(epoch));
+  cluster.run_for(300ms);
+  EXPECT_EQ(start_read(epoch).get_error().code, ErrorCode::kUnavailable);
+}
+
 TEST_F(ReadDispatcherTest, ResendsAfterEveryRequestWasLost) {
   cluster.simulator.network.message_filter = [](ServerId, ServerId, MessageType type, auto) {
     return type != ReadRequest::kType;

@@ -96,8 +96,15 @@ bool TimelineView::is_log_stalled(MonotonicTime now) const {
 
 bool TimelineView::is_partition_stalled_below(PartitionId partition, Epoch epoch) const {
   if (epoch <= get_durable_epoch()) return false;
+  // While one replica follows the log, each report lacks the epochs that it has applied since.
+  const auto follows_log = [&](Epoch replica_epoch) {
+    const TimelineEntry* awaited = find_entry_from(replica_epoch + 1);
+    return replica_epoch > get_durable_epoch() && awaited != nullptr &&
+           entries_.back().receive_time - awaited->receive_time < kStallThreshold;
+  };
   return std::ranges::any_of(health_->stalled_partitions, [&](const StalledPartition& stalled) {
-    return stalled.partition == partition && stalled.newest_durable_epoch < epoch;
+    return stalled.partition == partition && stalled.newest_durable_epoch < epoch &&
+           !follows_log(stalled.newest_durable_epoch);
   });
 }
 
