@@ -16,7 +16,7 @@ A model tester of the clocks showed that each new leader restarted that delay, s
 | Treat the downtime of a reboot so too | Every reboot of all hosts would need an operator. |
 | Adopt steps if the schema has no `ttl` | The correction would still fail the queries of the current time. |
 
-**Second fix.** Hosts that rebooted one after another with wrong clocks each counted the error as their downtime, although the others had measured the time. A member now counts a downtime only if the log's time is unconfirmed when it joins.
+**Second fix.** Hosts that rebooted one after another with wrong clocks each counted the error as their downtime, although the others had measured the time. If the log's time is confirmed when a member joins, it now counts [only the time since its start](CRASH-262-slow-commit-after-a-reboot.md).
 `SmallStepAtSuccessiveRebootsNeedsConfirmation` shows it.
 
 **What remains.** Most sequencers reboot at once, or while the time is unconfirmed, with clocks that are ahead by less than the step limit. After a reboot of all, the inputs equal those of a longer downtime, so every rule that ever adopts a downtime by itself adopts this error too.

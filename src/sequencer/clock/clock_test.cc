@@ -164,6 +164,25 @@ TEST_F(ClockTest, SmallStepAtSuccessiveRebootsNeedsConfirmation) {
   EXPECT_THAT(cluster.fetch_status().clock_problems, IsEmpty());
 }
 
+TEST_F(ClockTest, SlowCommitsAfterAShortPowerCutNeedNoConfirmation) {
+  const auto set_disk_latency = [&](Duration latency) {
+    for (const ServerId id : kMembers) {
+      MachineConditions& conditions = cluster.simulator.get_server(id).conditions;
+      conditions.min_disk_latency = conditions.max_disk_latency = latency;
+    }
+  };
+  for (const ServerId id : kMembers) write_clock_file_of_earlier_boot(id);
+  set_disk_latency(2500ms);
+  for (const ServerId id : kMembers) cluster.cut_power(id);
+  cluster.run_for(10s);
+  for (const ServerId id : kMembers) ASSERT_TRUE(cluster.start_sequencer(id));
+  cluster.run_for(40s);
+  set_disk_latency(1ms);
+  cluster.run_for(40s);
+  expect_epoch_time(0s);
+  EXPECT_FALSE(is_time_unconfirmed());
+}
+
 TEST_F(ClockTest, PersistentLargeStepIsUnconfirmedUntilTheClocksReturn) {
   set_offset(1h);
   cluster.run_for(29s);

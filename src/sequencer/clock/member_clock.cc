@@ -66,7 +66,13 @@ void MemberClock::join_group(TimestampMs epoch_time, bool is_time_unconfirmed) {
   const TimestampMs wall_time = get_wall_time();
   const TimestampMs time =
       std::abs(wall_time - epoch_time) > kClockToleranceMs ? epoch_time : wall_time;
-  filter_ = ClockFilter(time - get_uptime_ms(), is_time_unconfirmed ? wall_time - time : 0);
+  std::int64_t downtime_ms = wall_time - time;
+  if (!is_time_unconfirmed) {
+    // The epoch may have waited for its commit since this boot's first start, which wrote the file.
+    const std::int64_t start_uptime_ms = stored_.time_ms - stored_.offset_ms;
+    downtime_ms = std::min(downtime_ms, get_uptime_ms() - start_uptime_ms);
+  }
+  filter_ = ClockFilter(time - get_uptime_ms(), downtime_ms);
 }
 
 TimestampMs MemberClock::get_filtered_time() const {
