@@ -276,6 +276,19 @@ TEST_P(SuppressionTimeTest, GrowthOfTheGapDoesNotPostponeASuppression) {
   EXPECT_TRUE(is_upsert_suppressed(-12));
 }
 
+TEST_P(SuppressionTimeTest, LargerGapAfterACorrectionPostponesASuppressionByTheFirstOnly) {
+  suppress_node(-10, "PT1S");
+  cut_power(0s, 2h);
+  suppress_node(-11, "PT1H");
+  set_clock_error(0s);
+  run_for(5s);
+  EXPECT_EQ(check_reads().time_offset_ms, 0);
+  cut_power(GetParam() ? 4h : 3h + 1min);
+  submit_command(ConfirmTime{get_true_time()});
+  run_for(1s);
+  EXPECT_FALSE(is_upsert_suppressed(-11));
+}
+
 TEST_P(SuppressionTimeTest, SecondDeleteInASmallerGapShortensNoSuppression) {
   suppress_node(-10, "PT1S");
   cut_power(2h);
