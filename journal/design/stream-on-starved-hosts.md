@@ -34,6 +34,18 @@ Staleness p50; p99 in ms with real processes, all runs, in mixed order:
 | **Both** | **260; 623, 274; 541, and 156; 332** |
 | Both, and reports directly to the leader | 291; 590 |
 
+**That gain did not survive the merge with other changes of the same day, in this model.** The machine was busier by then, and the model collapses once its CPUs are too few.
+
+| Later runs | Staleness p50; p99, ms | Failed queries |
+| --- | --- | --- |
+| Before | 745; 1,327, and 1,819; 2,884 | 7%, 6% |
+| These changes, and the first version of load shedding | 170; 311 | 14% |
+| All changes | 5,636; 8,520, 3,801; 8,782, 332; 1,327, and 6,554; 11,141. A fifth run did not finish in 50 s. | 80%, 82%, 32%, 80% |
+| All but the [delay probes](slow-machines.md), alternating with the last two of those | 1,458; 2,195, and 958; 2,621 | 32%, 29% |
+
+The delay probes wake each gateway up to 130 times a second, which is more than these changes save. That matters for 23 servers on one CPU. On separate hosts it is 87 of 5,300 packets a second,
+and none goes to the leader. Why more queries failed was not traced.
+
 In the simulation, with two seeds of 20 s:
 
 | Variant | Staleness p50 | p90 | p99 | Leader's messages/s |
@@ -41,6 +53,7 @@ In the simulation, with two seeds of 20 s:
 | Before | 152, 130 | 332, 257 | 445, 381 | 34,800 |
 | Fewer probes and feed updates | 153, 130 | 334, 256 | 443, 381 | **21,900** |
 | No pacing | 146, 129 | 324, 244 | 461, 374 | 34,300 |
+| All changes | 142, 132 | 307, 236 | 444, 378 | 21,700 |
 | Reports directly to the leader (not kept) | 151, 126 | 349, 234 | 462, 402 | 41,600 |
 | Half the epoch interval, six epochs in flight (not kept) | 151, 128 | 348, 258 | 454, 378 | 36,100 |
 | No starved sequencer, which bounds the gain of a better choice of feeding members (not built) | 143, 123 | 324, 245 | 425, 375 | 35,400 |
