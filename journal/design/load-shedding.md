@@ -33,6 +33,21 @@ Six servers with one worker each and the driver on 8 CPUs of a shared machine, s
 
 The host's noise is about 20%. Beside 40,000 events/s, which take almost half of those CPUs, the tail is longer, and the answers within 50 ms were 294/s without the limit, and 888, 1,032 and 1,209 at an eighth, a tenth and a twelfth. A tenth was chosen between the two.
 
+## Before and after
+
+Separate clusters, alternately, on the same 8 CPUs of a shared machine, beside 20,000 events/s. The capacity is that of 64 checkouts in flight, and twice that was offered for 6 s. No checked answer was wrong.
+"After" also has the other changes of that day.
+
+| | Capacity | Answered per second | Within 50 ms | Share of the capacity |
+| --- | --- | --- | --- | --- |
+| `625fee8b` | 1,599; 1,470; 2,955 | 1,943; 1,502; 3,238 | 586; 310; 1,146 | 37%; 21%; 39% |
+| After, without the floor below; beside the first two runs | 761; 852 | 961; 986 | 890; 858 | 117%; 101% |
+| After; around the third run | 2,284; 2,260 | 2,182; 1,637 | 1,851; 1,344 | 81%; 59% |
+
+**The target of 90% is not shown.** The second row's share is misleading: its closed loop was itself shed, and the row reaches only 56 to 58% of the old capacity. The last row reaches 45 to 63% of it.
+How much of the lower capacity is due to the limit is unresolved. With a timeout of 5 s, which sheds nothing, the new build answered 1,422 and 2,177 per second, and the old one 1,954 and 1,532. Its workers took a fifth to two fifths more CPU time there.
+This needs an idle machine.
+
 ## Single queries
 
 The production profile on the same servers, with 60,500 queries/s offered; a closed loop answered 30,300. Runs of 2 s on one cluster.
