@@ -70,10 +70,10 @@ Failed checkouts of about 1,500 in the first 3 s, on a hub of 5 million edges be
 
 | After | Old | New |
 | --- | --- | --- |
-| A load, with a new set | 63; 132 | 0; 50; 0 |
-| A restart of all nodes | 138; 156 | 0; 22; 0 |
-| A pause | 86; 109 | 0; 62; 0 |
-| Seconds from the restart until `/readyz` passes | 8.0; 8.2 | 9.5; 10.6; 8.0 |
+| A load, with a new set | 63; 132; 152 | 0; 50; 0 |
+| A restart of all nodes | 138; 156; 174 | 0; 22; 0 |
+| A pause | 86; 109; 98 | 0; 62; 0 |
+| Seconds from the restart until `/readyz` passes | 8.0; 8.2; 9.0 | 9.5; 10.6; 8.0 |
 
 All old failures were in the first second. Those of the second new run were spread over six of its nine seconds, and **their cause is unknown**. The machine was heavily loaded.
 A later run on a hub of 2 million edges looked for lost aggregates: in each phase of 1,600 checkouts, no feature read more than 1.6 million edges in all, which is less than one scan of the hub.
