@@ -8,7 +8,7 @@
 
 **Fix.** A long read that has waited restarts on [a thread pool](../design/scan-threads.md), which pauses only while its threads are preempted.
 
-**Cost.** The work before the restart is lost: up to 128 slices or 10 ms, or for a read that was alone at first, as much as it has waited. Each such read compiles its own plan.
+**Cost.** The work before the restart is lost: up to 128 slices or 50 ms, or for a read that was alone at first, as much as it has waited. Each such read compiles its own plan.
 
 **Not fixed.** One read still uses one core, so 5 million edges at 3.6 µs each take 18 s however idle the machine is.
 
