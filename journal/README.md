@@ -113,6 +113,15 @@ Some commit ids [no longer resolve](design/unreleased-work.md#commit-ids-that-no
 | [Every command carries what its client has read](design/command-conditions.md) | Why a late copy of a command has no effect |
 | [What a cluster remembers of imported files](design/import-records.md) | Keys, ids and sums that outlive a schema or an option |
 | [Where the time goes at full size](design/time-table-0.3.0.md) | 12 billion edges on 180 machines: the limits, the waits and the tail |
+| [Building aggregates in the background](design/aggregate-builds.md) | No cold hub after a load, a restart, a new feature or a pause |
+| [Polling while wake-ups are late](design/late-wake-ups.md) | Polling by the measured wake-up delay; a model of a busy hypervisor |
+| [Load shedding](design/load-shedding.md) | Admission under a sustained overload |
+| [A standby thread takes over a stalled worker](design/loop-takeover.md) | A stalled worker's connections without a change of clients |
+| [Long reads on idle cores](design/scan-threads.md) | Scans leave the workers |
+| [Keeping clients and reads off slow machines](design/slow-machines.md) | Readiness, replica choice and hedges by each machine's delay |
+| [The stream on many starved hosts](design/stream-on-starved-hosts.md) | The leader's messages, and the wait for stalled gateways |
+| [Where the time goes at full size, after the speed changes](design/time-table-after-speed-changes.md) | The same cluster with and without the new mechanisms |
+| [Turns for a partition's writer](design/writer-turns.md) | No reader starves a hub's writer |
 
 ## After 0.2.1
 
@@ -427,6 +436,8 @@ One entry for each bug: who found it, its cause, the fix and its test. The READM
 - [WRONG-161: a command of 0.3.0 duplicated its nodes after `--exact-ids`](bugs/WRONG-161-exact-ids-override-a-run.md)
 - [WRONG-162: a Parquet decimal missed the id of a stream or another shard](bugs/WRONG-162-unseen-decimal-ids.md)
 - [WRONG-163: a summed file of 0.3.0 added again after a compressed repeat](bugs/WRONG-163-sum-after-a-compressed-repeat.md)
+- [WRONG-261: a second delete after an upgrade shortened a suppression](bugs/WRONG-261-second-delete-after-an-upgrade.md)
+- [WRONG-271: a key column of nulls became text after the upgrade](bugs/WRONG-271-key-column-of-nulls.md)
 - [CRASH-1: node deletes aborted every server, and again at each restart](bugs/CRASH-1-node-deletes-exhaust-memory.md)
 - [CRASH-2: deleting a hub while memory was short aborted all replicas](bugs/CRASH-2-hub-delete-exhausts-memory.md)
 - [CRASH-3: a schema change that added indexes aborted every server](bugs/CRASH-3-new-index-exhausts-memory.md)
@@ -548,6 +559,15 @@ One entry for each bug: who found it, its cause, the fix and its test. The READM
 - [CRASH-130: a compacted source halted after the upgrade from 0.3.0](bugs/CRASH-130-compacted-source-halts-after-upgrade.md)
 - [CRASH-140: a hub with one frequent neighbor aborted its node at a restart](bugs/CRASH-140-hub-with-a-frequent-neighbor.md)
 - [CRASH-150: the plans of waiting queries end a gateway](bugs/CRASH-150-waiting-plans.md)
+- [CRASH-240: the leadership moved to a starved member](bugs/CRASH-240-handover-to-a-starved-member.md)
+- [CRASH-241: a large checkpoint was loaded on one thread](bugs/CRASH-241-large-checkpoint-on-one-thread.md)
+- [CRASH-261: an election in a stall failed default Bolt queries](bugs/CRASH-261-default-bolt-reads-in-a-stall.md)
+- [CRASH-262: slow disks after a short power cut left the time unconfirmed](bugs/CRASH-262-slow-commit-after-a-reboot.md)
+- [CRASH-271: a Protobuf source halted during an upgrade, and no `PUT` could resume it](bugs/CRASH-271-protobuf-halt-during-an-upgrade.md)
+- [CRASH-272: a drop before all imports of 0.3.0 refused the next import](bugs/CRASH-272-key-property-of-an-old-drop.md)
+- [CRASH-273: a new UTF-16 file was refused as an appended one](bugs/CRASH-273-utf16-prefix-inside-a-line.md)
+- [CRASH-274: a migrated quantifier over a long list made its message invalid](bugs/CRASH-274-quadratic-presence-test.md)
+- [CRASH-275: the search for an added key property can time out](bugs/CRASH-275-key-probe-timeout.md)
 - [SEC-1: input after a TLS `close_notify` was buffered without a limit](bugs/SEC-1-input-after-close-notify.md)
 - [SEC-2: request headers alone made a gateway allocate gigabytes](bugs/SEC-2-declared-body-size.md)
 - [SEC-3: clients without a token blocked other clients](bugs/SEC-3-clients-without-a-token.md)
@@ -722,6 +742,7 @@ One entry for each bug: who found it, its cause, the fix and its test. The READM
 - [R2: a small step of most clocks removed edges early](bugs/R2-small-clock-step-removes-edges.md)
 - [R5: a data row was skipped as a title](bugs/R5-title-that-is-a-row.md)
 - [R9: times and decimals of Kafka Connect's Protobuf converter](bugs/R9-connect-protobuf-types.md)
+- [R10: an upsert of an edge that has expired only by the clocks keeps its other properties](bugs/R10-upsert-of-a-hidden-edge.md)
 - [R11: every later clock gap postponed a suppression](bugs/R11-suppression-ends-late.md)
 - [R12: ambiguous keys and times of a mapping were stored](bugs/R12-ambiguous-keys-and-times.md)
 - [R12: an unknown header or total in a CSV file is stored as data](bugs/R12-csv-rows-with-two-meanings.md)

@@ -13,7 +13,7 @@ never reaches.
 **Cost.** Scans of a partition stand still while its writer has a turn, which is at most two thirds of the time. Beside short reads that are slow themselves, all reads of that partition wait for up to 1 ms.
 No format or message changes.
 
-**Tests.** `test_scans_of_a_hub_do_not_starve_its_updates` was the expected failure. It is now in `tests/cluster/test_hub_scans.py`, with the same workload and limit, and repeats a spoiled comparison up to three times;
-without the fix, all four ratios were between 6.5 and 14.5 against a limit of 3. `WriterTurnsTest`, `SharedLatchTest` and `HubDetectorTest` cover the rules.
+**Tests.** `test_scans_of_a_hub_do_not_starve_its_updates` was the expected failure. It is now in `tests/history/scenario_tests/test_hub_scans.py`, with the same workload and limit, and runs alone with the other timing tests.
+Without the fix, four ratios were between 6.5 and 14.5 against a limit of 3. `WriterTurnsTest`, `SharedLatchTest` and `HubDetectorTest` cover the rules.
 
 R17, the hub that throttled ingestion at three sites, may have had this cause. That run was not repeated.

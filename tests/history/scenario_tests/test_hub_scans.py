@@ -79,9 +79,6 @@ def hub_cluster(start_cluster) -> Cluster:
 
 
 def test_scans_of_a_hub_do_not_starve_its_updates(hub_cluster: Cluster) -> None:
-    """CRASH-104. A stall of the machine may spoil one comparison; the bug spoils all."""
-    ratios = []
-    while len(ratios) < 4 and min(ratios, default=float("inf")) > 3:
-        control_s = measure_update_seconds(hub_cluster, 4)
-        ratios.append(measure_update_seconds(hub_cluster, 1) / control_s)
-    assert min(ratios) <= 3
+    """CRASH-104. Compares durations, so nothing else may run on the machine."""
+    control_s = measure_update_seconds(hub_cluster, 4)
+    assert measure_update_seconds(hub_cluster, 1) <= 3 * control_s
