@@ -7,6 +7,7 @@
 
 #include <algorithm>
 #include <cstdint>
+#include <ctime>
 #include <fstream>
 
 namespace epochgraph {
@@ -60,6 +61,12 @@ std::size_t count_available_cpus() {
   std::optional<double> quota = read_cpu_quota("/sys/fs/cgroup");
   if (!quota) quota = read_cpu_quota("/sys/fs/cgroup/cpu");
   return static_cast<std::size_t>(std::clamp(quota.value_or(cpu_count), 1.0, cpu_count));
+}
+
+Duration get_thread_cpu_time() {
+  timespec time{};
+  clock_gettime(CLOCK_THREAD_CPUTIME_ID, &time);
+  return std::chrono::seconds(time.tv_sec) + Duration(time.tv_nsec);
 }
 
 std::int64_t count_context_switches() {

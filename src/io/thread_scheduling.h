@@ -25,6 +25,8 @@ std::optional<double> read_cpu_quota(const std::string& directory);
 std::size_t count_available_cpus();
 // Unless 0, replaces that count, so that a simulation does not depend on its machine.
 constinit inline thread_local std::size_t simulated_cpu_count = 0;
+// The CPU time that the calling thread has used.
+Duration get_thread_cpu_time();
 // How often the kernel has taken the calling thread off its CPU.
 std::int64_t count_context_switches();
 

@@ -1,7 +1,8 @@
 #include "storage/reads/scan_runner.h"
 
 #include <algorithm>
-#include <ctime>
+
+#include "io/thread_scheduling.h"
 
 namespace epochgraph::storage {
 namespace {
@@ -26,12 +27,6 @@ constexpr Duration kMaxOwedPause = 100ms;
 // For this long after a contended task, only reads with this many slices restart.
 constexpr Duration kContentionTimeout = 200ms;
 constexpr std::int64_t kMinContendedSliceCount = 512;
-
-Duration get_thread_cpu_time() {
-  timespec time{};
-  clock_gettime(CLOCK_THREAD_CPUTIME_ID, &time);
-  return std::chrono::seconds(time.tv_sec) + Duration(time.tv_nsec);
-}
 
 }  // namespace
 
