@@ -3,36 +3,75 @@
 import argparse
 import collections
 import re
+import signal
 from pathlib import Path
 
+from .host_run import SCAN_QUERIES
 from .load_analysis import print_load_analysis
 from .query_analysis import FRACTIONS, QueryAnalysis
 from .results import (
     HostResults,
     RunResults,
+    compute_mean_rates,
     compute_percentiles,
     list_round_trips,
     print_counters,
     print_table,
 )
-from .timetable import Phase, create_timetable
+from .timetable import TRACED_PHASES, Phase, create_timetable
 
 IDLE_PROBE_SECONDS = 10
+RESTART_MESSAGE_COUNT = 12
+SCAN_FIGURES = ("answer_count", "error_count", "query_p50_ms", "query_max_ms")
+FAST_SERVER_PERCENTS = (100, 50, 10)
 
 
-def print_round_trips(results: RunResults, phases: list[Phase]) -> None:
+def print_idle_round_trips(results: RunResults) -> None:
     producer = results.hosts[results.deployment.producer_host]
-    idle_end_time = producer.list_events("calibration_started")[0]["time"] - 1
-    intervals = {"idle": (idle_end_time - IDLE_PROBE_SECONDS, idle_end_time)}
-    intervals |= {p.name: (p.start_time, p.end_time) for p in phases if p.name != "transition"}
-    print_table(
-        "Round trips between servers, in ms; of a repeated phase, the last",
-        "Phase, p50, p90, p99, p99.9",
-        (
-            [name, *compute_percentiles(list_round_trips(results.servers.values(), *at), FRACTIONS)]
-            for name, at in intervals.items()
-        ),
+    end_time = producer.list_events("calibration_started")[0]["time"] - 1
+    trips = list_round_trips(results.servers.values(), [(end_time - IDLE_PROBE_SECONDS, end_time)])
+    rows = [compute_percentiles(trips, FRACTIONS)]
+    print_table("Round trips between idle servers, in ms", "p50, p90, p99, p99.9", rows)
+
+
+def print_log_messages(results: RunResults, origin: float) -> None:
+    """Prints the changes of the leader, and what the killed server logged during its restart."""
+    rows = [
+        (time - origin, name, text)
+        for name, host in results.sequencers.items()
+        for time, text in host.list_log_messages("leader of term|leadership")
+    ]
+    for name, host in results.servers.items():
+        for event in host.list_events("signal"):
+            rows.append((event["time"] - origin, name, f"signal {event['number']}"))
+            if event["number"] == signal.SIGKILL and event["process"] == "server":
+                messages = [m for m in host.list_log_messages("partition") if m[0] > event["time"]]
+                rows += [(t - origin, name, text) for t, text in messages[:RESTART_MESSAGE_COUNT]]
+    print_table("Leaders and faults", "Second, Host, Message", sorted(rows))
+
+
+def print_withdrawals(results: RunResults, phases: list[Phase]) -> None:
+    changes = sorted(
+        (time, name, "no longer" not in text)
+        for name, host in results.servers.items()
+        for time, text in host.list_log_messages("this machine.*/readyz")
     )
+    rows = []
+    for phase in (phase for phase in phases if phase.name in TRACED_PHASES):
+        states = {name: state for time, name, state in changes if time < phase.end_time - 1}
+        count = sum(state for time, _, state in changes if phase.start_time < time < phase.end_time)
+        rows.append([phase.name, sum(states.values()), count])
+    print_table("Withdrawn gateways", "Phase, Near its end, Withdrawals", rows)
+
+
+def print_scans(results: RunResults, origin: float) -> None:
+    host = results.hosts[results.deployment.follower_hosts[0]]
+    rows = (
+        [event["time"] - origin, name, *(event["report"][key] for key in SCAN_FIGURES)]
+        for name in SCAN_QUERIES
+        for event in host.list_events(f"{name}_report")
+    )
+    print_table("Scans of the hub", "End, Query, " + ", ".join(SCAN_FIGURES), rows)
 
 
 def print_stream(producer: HostResults, phases: list[Phase]) -> None:
@@ -44,6 +83,9 @@ def print_stream(producer: HostResults, phases: list[Phase]) -> None:
             for phase in phases:
                 if phase.start_time <= time < phase.end_time:
                     series[phase.name].append(entry)
+                    if phase.name in ("all_off", "all_on"):
+                        offset = phase.start_time - phases[0].start_time
+                        series[f"{phase.name} at {offset:.0f} s"].append(entry)
     print_table(
         "The stream by phase, from the p99 of each second in ms",
         "Phase, Events/s, Staleness: median, worst, Acknowledgement: median, worst, Final backlog",
@@ -87,7 +129,7 @@ def main() -> None:
     parser.add_argument("--bundle", type=Path, required=True)
     parser.add_argument("--archives", type=Path, required=True, help="Has each host's archive")
     parser.add_argument("--state-dir", type=Path, help="Receives the timeline and the samples")
-    parser.add_argument("--trace", nargs="+", default=["healthy"], metavar="PHASE")
+    parser.add_argument("--trace", nargs="+", default=TRACED_PHASES, metavar="PHASE")
     options = parser.parse_args()
     results = RunResults(options.bundle, options.archives)
     if options.state_dir:
@@ -99,14 +141,19 @@ def main() -> None:
     queries = QueryAnalysis(results, phases)
     queries.print_phases()
     print_stream(producer, phases)
-    print_round_trips(results, phases)
-    for phase in (phase for phase in phases if phase.name in options.trace):
-        queries.print_limit(phase)
-        queries.print_stages(phase)
+    print_idle_round_trips(results)
+    print_log_messages(results, event["start_time"])
+    print_withdrawals(results, phases)
+    print_scans(results, event["start_time"])
+    for name in options.trace:
+        repeats = [phase for phase in phases if phase.name == name]
+        for percent in FAST_SERVER_PERCENTS:
+            queries.print_limit(repeats, percent)
+        queries.print_stages(repeats)
         for role in ("servers", "sequencers", "drivers"):
             hosts = getattr(results, role).values()
-            rates = [host.compute_rates(phase.start_time, phase.end_time) for host in hosts]
-            print_counters(f"The {role} in {phase.name}", rates)
+            rates = [compute_mean_rates(host, repeats) for host in hosts]
+            print_counters(f"The {role} in {name}", rates)
     print_metric_growth(producer, "warm_up", "healthy")
 
 

@@ -45,8 +45,9 @@ class Deployment:
     def find_node(self, host: str) -> Node | None:
         return next((node for node in self.nodes if node.host == host), None)
 
-    def get_client_arguments(self) -> list[str]:
-        return ["--ca-file", str(self.ca_path), "--url", *(str(node.url) for node in self.servers)]
+    def get_client_arguments(self, hosts: list[str] | None = None) -> list[str]:
+        urls = [str(node.url) for node in self.servers if not hosts or node.host in hosts]
+        return ["--ca-file", str(self.ca_path), "--url", *urls]
 
     def get_environment(self, experiment_path: Path | None) -> dict[str, str]:
         environment = os.environ | {

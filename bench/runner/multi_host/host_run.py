@@ -1,12 +1,14 @@
 """One host's part of the run: its processes, its share of the load, and its timetable."""
 
 import argparse
+import collections
 import contextlib
 import json
 import os
 import random
 import shlex
 import signal
+import statistics
 import subprocess
 import sys
 import tarfile
@@ -18,7 +20,14 @@ from typing import Any
 from . import hardware_probe
 from .deployment import Deployment
 from .request_trace import ExperimentFile
-from .timetable import EVENT_RATE, PRODUCER_QUERY_RATE, QUERY_RATE, Phase, sleep_until
+from .timetable import (
+    EVENT_RATE,
+    PRODUCER_QUERY_RATE,
+    QUERY_RATE,
+    TRACED_PHASES,
+    Phase,
+    sleep_until,
+)
 
 SCAN_CLIENT_COUNT = 12
 # Merchant 1 is the largest. $amount varies, so that no partial aggregate serves a scan.
@@ -31,6 +40,7 @@ SCAN_QUERIES = {
 }
 # Each of the producer's runs connects anew, and sends no event until its handshakes have ended.
 PRODUCER_GATEWAY_COUNT = 36
+RECENT_PROBE_COUNT = 2400
 MAX_LOG_BYTES = 1 << 20
 MIN_SNAPSHOT_PHASE_SECONDS = 8
 
@@ -146,6 +156,14 @@ class HostRun:
         self.record_driver_output("load", process)
         print(process.returncode)
 
+    def rank_probed_servers(self) -> list[str]:
+        """Orders the probed hosts by their recent mean round trip, the shortest first."""
+        lines = (self.results / "round_trips.txt").read_text().split("\n")[-RECENT_PROBE_COUNT:-1]
+        round_trips = collections.defaultdict(list)
+        for _, peer, milliseconds in map(str.split, lines):
+            round_trips[peer].append(float(milliseconds))
+        return sorted(round_trips, key=lambda peer: statistics.mean(round_trips[peer]))
+
     def produce_events(self, phases: list[Phase]) -> None:
         process = self.start_driver("driver", ["steps"], stdin=subprocess.PIPE)
         first_phases = [phase for phase in phases if phase.event_factor]
@@ -164,7 +182,8 @@ class HostRun:
             arguments += [node.url for node in self.deployment.servers[:PRODUCER_GATEWAY_COUNT]]
             if "--probe-rate" not in phase.producer_arguments:
                 arguments += ["--probe-rate", 0]
-            arguments += [*phase.producer_arguments, *self.deployment.get_client_arguments()]
+            hosts = self.rank_probed_servers()[: phase.producer_gateway_count or 0]
+            arguments += [*phase.producer_arguments, *self.deployment.get_client_arguments(hosts)]
             print(shlex.join(map(str, arguments)), file=process.stdin, flush=True)
             self.record_driver_output("driver", process)
             if process.returncode is not None:
@@ -231,8 +250,7 @@ class HostRun:
             threading.Thread(target=self.scan_hub, args=[phase]).start()
         min_seconds = MIN_SNAPSHOT_PHASE_SECONDS * self.options.time_factor
         if is_producer and phase.seconds >= min_seconds and phase.name != "transition":
-            # The snapshot after the healthy phase must not disturb that phase.
-            lead_seconds = 0 if phase.name == "healthy" else 2 * self.options.time_factor
+            lead_seconds = 0 if phase.name in TRACED_PHASES else 2 * self.options.time_factor
             delay = phase.end_time - lead_seconds - time.time()
             threading.Timer(delay, self.record_snapshot, [phase]).start()
 

@@ -6,7 +6,14 @@ import random
 from typing import Any, Callable
 
 from .request_trace import BUCKET_RATIO, READ_FLAGS
-from .results import RunResults, compute_percentiles, list_round_trips, print_table
+from .results import (
+    RunResults,
+    compute_mean_rates,
+    compute_percentiles,
+    list_intervals,
+    list_round_trips,
+    print_table,
+)
 from .timetable import Phase
 
 Record = dict[str, Any]
@@ -71,9 +78,10 @@ class QueryAnalysis:
                 histogram.update(entry["histogram"])
         return histogram
 
-    def list_answered_records(self, phase: Phase) -> list[Record]:
+    def list_answered_records(self, phases: list[Phase]) -> list[Record]:
         records = [
             dict(zip(sample["columns"], values), weight=sample["weight"])
+            for phase in phases
             for entry in self.list_entries(phase)
             for sample in entry["samples"]
             for values in zip(*sample["columns"].values())
@@ -84,13 +92,14 @@ class QueryAnalysis:
         origin = self.phases[0].start_time
         return range(round(phase.start_time - origin), round(phase.end_time - origin))
 
-    def count_failures(self, phase: Phase) -> collections.Counter:
+    def count_failures(self, phases: list[Phase]) -> collections.Counter:
         """Maps the start of an error code and the gateway's index to a count."""
+        seconds = {second for phase in phases for second in self.get_second_range(phase)}
         counts: collections.Counter = collections.Counter()
         for summary in self.summaries:
             for key, count in summary["failures"].items():
                 second, code, gateway = key.split()
-                if int(second) in self.get_second_range(phase):
+                if int(second) in seconds:
                     counts[code, int(gateway)] += count
         return counts
 
@@ -109,14 +118,17 @@ class QueryAnalysis:
             for host in self.results.servers.values()
         ]
         codes: collections.Counter = collections.Counter()
-        for phase in phases:
-            for (code, _), count in self.count_failures(phase).items():
-                codes[code] += count
+        for (code, _), count in self.count_failures(phases).items():
+            codes[code] += count
+        records = self.list_answered_records(phases)
+        latencies_ms = [record["latency_us"] / 1000 for record in records]
+        trips = list_round_trips(self.results.servers.values(), list_intervals(phases))
         return [
             (histogram.total() - error_count) / sum(phase.seconds for phase in phases),
             *compute_latencies_ms(histogram),
             max(second_p99s, default=0),
-            " ".join(f"{compute_latencies_ms(self.merge_histograms([p]))[2]:.1f}" for p in phases),
+            *compute_percentiles(latencies_ms, [0.99], [record["weight"] for record in records]),
+            *compute_percentiles(trips, (0.5, 0.99)),
             f"{error_count / max(1, histogram.total()):.4%}",
             *(
                 sum(r[name] for r in rates) / len(rates) / 1000
@@ -130,19 +142,31 @@ class QueryAnalysis:
         for phase in self.phases:
             if phase.name not in ("transition", "settling"):
                 groups[phase.name].append(phase)
-        print_table(
-            "Queries by phase, in ms",
-            "Phase, Answers/s, p50, p90, p99, p99.9, Worst second's p99, p99 by repeat, Failed, "
-            "Busy cores per server, Withheld, Errors",
-            ([name, *self.describe_phases(phases)] for name, phases in groups.items()),
-        )
+        repeats = [(k, [phase]) for k, group in groups.items() if len(group) > 1 for phase in group]
+        for title, rows in (("by phase", list(groups.items())), ("in each repeat", repeats)):
+            print_table(
+                f"Queries {title}, in ms",
+                "Phase, Answers/s, p50, p90, p99, p99.9, Worst second's p99, p99 of the answered, "
+                "Round trip p50, p99, Failed, Busy cores per server, Withheld, Errors",
+                ([name, *self.describe_phases(phases)] for name, phases in rows),
+            )
 
-    def print_limit(self, phase: Phase) -> None:
-        """A round lasts as long as the slowest of its independently drawn round trips."""
-        interval = phase.start_time, phase.end_time
-        client_trips = list_round_trips(self.results.drivers.values(), *interval)
-        server_trips = list_round_trips(self.results.servers.values(), *interval)
-        records = self.list_answered_records(phase)
+    def rank_servers(self, phases: list[Phase]) -> list[str]:
+        """Orders the servers' hosts by their mean round trip, the shortest first."""
+        intervals, servers = list_intervals(phases), self.results.servers
+        trips = {name: list_round_trips([host], intervals) for name, host in servers.items()}
+        return sorted(trips, key=lambda name: sum(trips[name]) / max(1, len(trips[name])))
+
+    def print_limit(self, phases: list[Phase], server_percent: int) -> None:
+        """A round lasts as long as the slowest of its independently drawn round trips.
+
+        They lead to the fastest server_percent of the servers. A query takes the rounds of one
+        without forwarding, since the trace counts a forwarded tree as one read."""
+        intervals, names = list_intervals(phases), self.rank_servers(phases)
+        servers = self.results.select_hosts(names[: max(2, len(names) * server_percent // 100)])
+        client_trips = list_round_trips(self.results.drivers.values(), intervals, servers)
+        server_trips = list_round_trips(servers.values(), intervals, servers)
+        records = self.list_answered_records([p for p in self.phases if p.name == "all_off"])
         generator = random.Random(1)
         shapes = generator.choices(
             [list_read_counts(record) for record in records],
@@ -178,13 +202,13 @@ class QueryAnalysis:
             "Acknowledgement of one batch": [draw_acknowledgement() for _ in shapes[::10]],
         }
         print_table(
-            f"The network's limit in {phase.name}, in ms",
+            f"The network's limit in {phases[0].name} on {server_percent}% of the servers, in ms",
             "Distribution, Count, p50, p90, p99, p99.9",
             ([k, len(v), *compute_percentiles(v, FRACTIONS)] for k, v in distributions.items()),
         )
 
-    def print_stages(self, phase: Phase) -> None:
-        records = self.list_answered_records(phase)
+    def print_stages(self, phases: list[Phase]) -> None:
+        records = self.list_answered_records(phases)
         lower, upper, p90, p99 = compute_percentiles(
             [record["latency_us"] for record in records],
             (0.45, 0.55, 0.9, 0.99),
@@ -197,24 +221,26 @@ class QueryAnalysis:
         figures: dict[str, Callable[[Record], float]] = {
             "Rounds": lambda record: len(list_read_counts(record)),
             "Reads": lambda record: sum(list_read_counts(record)),
+            "Share whose slowest read was forwarded": lambda record: bool(
+                record["slowest_read_flags"] & READ_FLAGS["forwarded"]
+            ),
             "Edges": lambda record: record["edge_count"],
         }
         print_table(
-            f"Mean time of an answered query in {phase.name}, in ms",
+            f"Mean time of an answered query in {phases[0].name}, in ms",
             "Stage, p45 to p55, Up to p90, Slowest 1%",
             [[k, *(compute_mean(g, get) / 1000 for g in groups)] for k, get in STAGES.items()]
             + [[k, *(compute_mean(g, get) for g in groups)] for k, get in figures.items()],
         )
-        self.print_causes(phase, groups[-1])
-        self.print_gateway_groups(phase, records)
+        self.print_causes(phases, groups[-1])
+        self.print_gateway_groups(phases, records)
 
-    def print_gateway_groups(self, phase: Phase, records: list[Record]) -> None:
+    def print_gateway_groups(self, phases: list[Phase], records: list[Record]) -> None:
         """Groups the gateways by the CPU time that the hypervisor withheld from their hosts."""
-        interval = phase.start_time, phase.end_time
         servers, hosts = self.results.servers, self.results.deployment.server_hosts
-        steal = {name: host.compute_rates(*interval)["cpu_steal"] for name, host in servers.items()}
+        steal = {name: compute_mean_rates(servers[name], phases)["cpu_steal"] for name in servers}
         names = sorted(steal, key=steal.__getitem__)
-        failures = self.count_failures(phase)
+        failures = self.count_failures(phases)
         rows = []
         for start, end in ((0, 50), (50, 90), (90, 100)):
             group = names[len(names) * start // 100 : len(names) * end // 100]
@@ -222,7 +248,7 @@ class QueryAnalysis:
             answered = [record for record in records if record["gateway"] in indexes]
             weights = [record["weight"] for record in answered]
             failure_count = sum(n for (_, gateway), n in failures.items() if gateway in indexes)
-            trips = list_round_trips((servers[name] for name in group), *interval)
+            trips = list_round_trips((servers[name] for name in group), list_intervals(phases))
             rows.append(
                 [
                     f"{start} to {end}%",
@@ -236,13 +262,13 @@ class QueryAnalysis:
                 values = [record[field] / 1000 for record in answered]
                 rows[-1] += compute_percentiles(values, (0.5, 0.99), weights)
         print_table(
-            f"The gateways in {phase.name}, by withheld cores; times in ms",
+            f"The gateways in {phases[0].name}, by withheld cores; times in ms",
             "Gateways, Withheld cores, % of answers, % of failures, Round trip p50, p99, "
             "Answer p50, p99, Hedge delay p50, p99",
             rows,
         )
 
-    def print_causes(self, phase: Phase, slow_records: list[Record]) -> None:
+    def print_causes(self, phases: list[Phase], slow_records: list[Record]) -> None:
         deployment = self.results.deployment
         hosts_by_number = {node.number: node.host for node in deployment.nodes}
         total = sum(record["weight"] for record in slow_records)
@@ -260,12 +286,12 @@ class QueryAnalysis:
             for key, share in counts.most_common(12):
                 rows.append([key, share])
                 if host := self.results.servers.get(key):
-                    rates = host.compute_rates(phase.start_time, phase.end_time)
-                    trips = list_round_trips([host], phase.start_time, phase.end_time)
+                    rates = compute_mean_rates(host, phases)
+                    trips = list_round_trips([host], list_intervals(phases))
                     rows[-1] += [rates["cpu_busy"] / 1000, rates["cpu_steal"] / 1000]
                     rows[-1] += compute_percentiles(trips, (0.5, 0.99))
             print_table(
-                f"The slowest 1% in {phase.name}, by {kind}",
+                f"The slowest 1% in {phases[0].name}, by {kind}",
                 "Key, %, Busy cores, Withheld cores, Round trip p50, p99",
                 rows,
             )

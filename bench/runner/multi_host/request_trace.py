@@ -9,18 +9,20 @@ import time
 from pathlib import Path
 from typing import Any
 
-from .timetable import TIMEOUT_MS, Phase
+from .timetable import ALL_OFF, TIMEOUT_MS, Phase
 
-SWITCH_NAMES = """trace hedge_delay_us check_interval_us unlimited_hedges hedge_deferred
-    hedge_silent_server hedge_second_hold skip_witness extra_copy_count epoch_lag_ms
-    report_latch_wait_us client_hedge_us ask_all_witnesses poll_us all_workers_active
-    query_rate_percent""".split()
+SWITCH_NAMES = ["trace", "client_hedge_us", "query_rate_percent", *ALL_OFF]
 # The gateway reports the fields from age_ms on. They are 0 for a failed query.
 FIELD_NAMES = """scheduled_ns latency_us send_delay_us gateway template error position age_ms
     gateway_us epoch_wait_us execution_us read_wait_us cpu_us first_read_us slowest_read_us
     slowest_read_server slowest_read_flags slowest_read_sends hedge_delay_us
     round_1_reads round_2_reads round_3_reads round_4_reads edge_count""".split()
-READ_FLAGS = {"held": 1, "token_denied": 2, "deferred": 4, "overdue": 8, "refused": 16}
+READ_FLAG_NAMES = "held token_denied deferred overdue refused forwarded branch_overdue".split()
+READ_FLAGS = {name: 1 << index for index, name in enumerate(READ_FLAG_NAMES)}
+# For each phase and driver, of the slowest TAIL_SHARE of the queries and of the others.
+SAMPLE_COUNTS = {"healthy": 4000, "all_off": 600, "all_on": 600}
+SAMPLE_COUNTS |= dict.fromkeys(("warm_up", "transition", "settling"), 0)
+DEFAULT_SAMPLE_COUNT = 150
 # In words of 8 bytes.
 RECORD_COUNT_OFFSET = 48
 RECORD_OFFSET = 64 + (1 << 14) * len(FIELD_NAMES)
@@ -81,8 +83,7 @@ class ExperimentFile:
         for phase_index, phase in enumerate(phases):
             ordered = sorted(indexes[phase_index], key=latencies.__getitem__)
             split = round(len(ordered) * (1 - TAIL_SHARE))
-            is_measured = phase.name not in ("warm_up", "transition", "settling")
-            count = (5000 if phase.name == "healthy" else 150) if is_measured else 0
+            count = SAMPLE_COUNTS.get(phase.name, DEFAULT_SAMPLE_COUNT)
             summaries.append(
                 {
                     "histogram": collections.Counter(find_bucket(latencies[i]) for i in ordered),

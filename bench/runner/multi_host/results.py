@@ -2,14 +2,17 @@
 
 import bisect
 import collections
+import datetime
 import itertools
 import json
+import re
 import tarfile
 from pathlib import Path
-from typing import Any, Iterable, Sequence
+from typing import Any, Container, Iterable, Sequence
 
 from .deployment import Deployment
 from .machine_monitor import CPU_STATES
+from .timetable import Phase
 
 
 class HostResults:
@@ -22,15 +25,20 @@ class HostResults:
         self.events = self.parse_json_lines("events.jsonl")
         self.samples = self.parse_json_lines("monitor.jsonl")
         lines = self.files["round_trips.txt"].split("\n")[:-1]
-        self.round_trips = [
+        self.round_trips = sorted(
             (float(time), peer, float(ms)) for time, peer, ms in map(str.split, lines)
-        ]
+        )
 
     def parse_json_lines(self, name: str) -> list[dict[str, Any]]:
         return [json.loads(line) for line in self.files.get(name, "").split("\n")[:-1]]
 
     def list_events(self, name: str) -> list[dict[str, Any]]:
         return [event for event in self.events if event["name"] == name]
+
+    def list_log_messages(self, pattern: str) -> list[tuple[float, str]]:
+        """Returns the time and the text of the server's messages that contain the pattern."""
+        matches = re.finditer(rf"(?m)^(\d\S+Z) (.*(?:{pattern}).*)$", self.files["server.log"])
+        return [(datetime.datetime.fromisoformat(m[1]).timestamp(), m[2]) for m in matches]
 
     def compute_rates(self, start_time: float, end_time: float) -> dict[str, float]:
         """Returns each counter's mean growth per second; 0 for an unknown counter."""
@@ -61,8 +69,29 @@ class RunResults:
         return {name: self.hosts[name] for name in names if name in self.hosts}
 
 
-def list_round_trips(hosts: Iterable[HostResults], start: float, end: float) -> list[float]:
-    return [ms for host in hosts for time, _, ms in host.round_trips if start <= time < end]
+def list_round_trips(
+    hosts: Iterable[HostResults],
+    intervals: Sequence[tuple[float, float]],
+    peers: Container[str] | None = None,
+) -> list[float]:
+    values = []
+    for host, interval in itertools.product(hosts, intervals):
+        start, end = (bisect.bisect_left(host.round_trips, (time,)) for time in interval)
+        values += [ms for _, peer, ms in host.round_trips[start:end] if not peers or peer in peers]
+    return values
+
+
+def list_intervals(phases: Iterable[Phase]) -> list[tuple[float, float]]:
+    return [(phase.start_time, phase.end_time) for phase in phases]
+
+
+def compute_mean_rates(host: HostResults, phases: Sequence[Phase]) -> dict[str, float]:
+    """The phases have equal lengths."""
+    rates: dict[str, float] = collections.defaultdict(float)
+    for interval in list_intervals(phases):
+        for name, value in host.compute_rates(*interval).items():
+            rates[name] += value / len(phases)
+    return rates
 
 
 def compute_percentiles(
