@@ -97,6 +97,18 @@ In one more run of the new code the hypervisor withheld up to 8 cores, and the p
 - **Idle cost.** Six gateways, six storage servers and three sequencers used 0.21 cores, against 0.17 to 0.18, for the timers.
 - **A shorter `min_hedge_delay_ms` was not adopted.** With separate gateways and stalled storage, the checkouts' p99 was 12, 24 and 26 ms at 5 ms, and 14, 21 and 17 at 2 ms, alternating on one cluster. That is within the noise, and combined servers gained nothing. Neither did a check every 0.5 ms.
 
+## When all machines begin to stall
+
+`SinglePauseAndUniformStallsLeaveAllGatewaysReady` failed once other changes had shifted the simulation's random numbers. With 100 different start times, it failed 21 times.
+A quiet site is probed rarely, so the first windows with stalls had only one or two round trips, and their error stayed in the average for 8 s.
+
+| Option | Runs of 100 with a needless withdrawal |
+| --- | --- |
+| Withdraw only after 2 s. The wrong guess was that the peers' reports lag. | 5, and 82 runs of the test with one slow gateway failed |
+| **Probe at every tick for 0.5 s after a stall of 5 ms** | 0 |
+
+In the same sweep, before this change, a distant gateway withdrew once in 100 runs, with a delay of 3 to 4 ms. That was not examined.
+
 ## What stands in the way
 
 - **The stalls of the gateways that remain.** In the simulation a query without any read has a p99 of 68 ms, against 104. Only a client's repeat on another gateway gets below that.

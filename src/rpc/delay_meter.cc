@@ -14,6 +14,7 @@ constexpr std::size_t kMaxWindowCount = 16;
 // The windows with the highest delays are left out. One pause affects at most two.
 constexpr std::size_t kIgnoredWindowCount = 2;
 constexpr Duration kMaxSample = 100ms;
+constexpr Duration kMinStallDuration = 5ms;
 
 }  // namespace
 
@@ -47,6 +48,7 @@ void DelayMeter::run_tick() {
   const MonotonicTime now = loop_.get_time();
   // The ticks that a stall has suppressed count too, as the messages that arrive during it do.
   Duration lateness = std::min(now - *tick_time_, kWindowDuration);
+  if (lateness >= kMinStallDuration) last_stall_time_ = now;
   do {
     lateness_.add_sample(lateness);
     lateness -= kTickInterval;

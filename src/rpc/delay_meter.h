@@ -44,6 +44,8 @@ class DelayMeter {
   // The root mean square of the timer's lateness plus that of the round trips, averaged over the
   // windows of the last 8 s. A single pause does not count. Empty during the first 4 s.
   std::optional<Duration> get_delay() const { return delay_; }
+  // When a tick was last late by 5 ms or more.
+  MonotonicTime get_last_stall_time() const { return last_stall_time_; }
 
  private:
   struct Window {
@@ -64,6 +66,7 @@ class DelayMeter {
   Task tick_handler_;
   std::optional<MonotonicTime> tick_time_;
   MonotonicTime window_end_time_;
+  MonotonicTime last_stall_time_;
   Window lateness_;
   Window round_trips_;
   std::deque<Duration> window_delays_;

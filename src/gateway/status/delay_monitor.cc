@@ -16,6 +16,8 @@ constexpr Duration kProbeTimeout = 1s;
 constexpr Duration kMaxQuietDelay = 1ms;
 constexpr Duration kMaxQuietProbeInterval = 350ms;
 constexpr Duration kQuietRoundDuration = 8s;
+// After a stall, every tick sends a probe for this long.
+constexpr Duration kStallProbeDuration = 500ms;
 // A report expires after this time plus two rounds of probes.
 constexpr Duration kMinReportLifetime = 2s;
 // A load balancer needs a few health checks. Clients without one reconnect to this gateway.
@@ -99,7 +101,9 @@ Duration DelayMonitor::compute_quiet_probe_interval() const {
 
 void DelayMonitor::send_probe(MonotonicTime now) {
   if (peers_.empty()) return;
-  if (is_site_quiet_ && now - last_probe_time_ < compute_quiet_probe_interval()) return;
+  // A window with only one or two round trips would distort the delay for as long as it counts.
+  const bool is_quiet = is_site_quiet_ && now - meter_.get_last_stall_time() > kStallProbeDuration;
+  if (is_quiet && now - last_probe_time_ < compute_quiet_probe_interval()) return;
   last_probe_time_ = now;
   auto entry = peers_.upper_bound(last_probed_server_);
   if (entry == peers_.end()) entry = peers_.begin();
