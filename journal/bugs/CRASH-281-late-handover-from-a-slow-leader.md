@@ -2,9 +2,9 @@
 
 **Found by** the [second run at full size](../design/time-table-after-speed-changes.md), once.
 
-**Symptom.** At peak load and without an injected fault, each second's staleness p99 was 0.6 to 1.9 s for 6 s. The leader handed over 13 s after the rise began, when it reached a majority in 95 ms and its successor in 3.7 ms.
-Under the next leader it was 1.2 s for 2 s, and that one handed over 9 s later. These episodes set the phase's p99 of 1,589 ms (target 500); the median second had 186 ms.
+**Symptom.** At peak load and without an injected fault, each second's staleness p99 was 0.6 to 1.9 s for 6 s. The leader handed over 5 s after the rise began, when it reached a majority in 95 ms and its successor in 3.7 ms.
+Under the next leader it was 1.2 s for 2 s, until that one handed over too. These episodes set the phase's p99 of 1,589 ms (target 500); the median second had 186 ms.
 
-**Cause.** Probably the leader's host, which lost 0.77 cores in those 16 s and 0.17 before. Why the handover came only after the staleness had fallen again was not traced.
+**Cause.** The leader's host. The first lost 0.8 to 1.7 cores in those 5 s, and the second about one core for 4 s. Each handover ended its episode, but came only after 4 to 5 s.
 
 **Status.** Open. No fix was tried, and no test shows it.

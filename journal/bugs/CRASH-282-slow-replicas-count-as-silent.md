@@ -3,7 +3,7 @@
 **Found by** the [second run at full size](../design/time-table-after-speed-changes.md), once.
 
 **Symptom.** The three hosts of partition 1 lost 1.7 to 2.6 of their 4 cores at the same time. In 12 s, 1,262 queries on 141 gateways failed with `UNAVAILABLE`, which is 0.26% of all.
-The sampled messages say "the query needs partition 1, whose replicas have been silent for 66 ms", although the timeout was 200 ms and no replica had stopped. With the newer mechanisms off, 758 failed with that code in the preceding phase.
+A driver keeps only its first message of each code, so the partition of those queries is inferred. Most such messages of the producer say "the query needs partition 1, whose replicas have been silent for 66 ms", although the timeout was 200 ms and no replica had stopped. With the newer mechanisms off, 758 failed with that code in the preceding phase.
 
 **Cause.** `ReadDispatcher::check_partition` fails a read once all replicas have been silent for `max_silence`. That serves a [stopped partition](../design/stopped-partitions.md), but cannot tell it from a starved one. How many of these queries would have been answered in time was not measured.
 

@@ -107,7 +107,7 @@ A query still costs 18 messages and 5.7 reads, 62% of them forwarded. The leader
 The most starved tenth of the gateways gave 0.7% of the answers and 1.2% of the failures; with all off, 9% and 61%.
 The ten least starved drivers (up to 0.37 cores withheld) had a p99 of 52 ms, and the three most starved 128 to 176 ms. With all off, those ten had 166 ms.
 
-A batch of events took 124 ms on average, against 246 before, and the leader held it for 8 ms, against 79. Sending the stream through only three fast gateways gained nothing: 219 ms for the median second's p99.
+A batch of events took 124 ms on average, against 246 before, and the leader held it for 8 ms, against 79. Sending the stream through only three fast gateways gained little: 219 ms for the median second's p99, against 258 ms just before.
 
 ## Faults and overload
 
@@ -143,7 +143,7 @@ At 313,000 queries/s, 86% of the failures were `THROTTLED`, and 63% without load
 | --- | --- | --- |
 | p99 of 20 ms | The drivers' hosts and the network | A bare round trip from a driver has a p99 of 33 ms, and the least starved drivers see 52 ms. It takes quieter hosts to learn more. |
 | 0.01% failures | Partitions whose replicas are all slow, and starved drivers | Of 669 failures, 224 were deadlines, 188 never left their driver, 176 were `UNAVAILABLE` and 81 `THROTTLED`. |
-| Staleness p99 of 500 ms | Two episodes, each before a handover ([CRASH-281](../bugs/CRASH-281-late-handover-from-a-slow-leader.md), [CRASH-280](../bugs/CRASH-280-named-successor-loses.md)) | 80 of the 90 seconds had a p99 below 430 ms. |
+| Staleness p99 of 500 ms | Two episodes of a starved leader, each ended by a handover ([CRASH-281](../bugs/CRASH-281-late-handover-from-a-slow-leader.md), [CRASH-280](../bugs/CRASH-280-named-successor-loses.md)) | 80 of the 90 seconds had a p99 below 430 ms. |
 | Restart in 20 s | CPU time on a starved machine | 65 of 66 s went to the checkpoint and the replay. |
 | Headroom for queries | Not found | 206,000 to 218,000 answers/s. The comparison of old and new behavior ran only at peak load. |
 
