@@ -11,7 +11,7 @@ Hosts differ too much between runs to compare two runs, so one cluster alternate
 ## Set-up
 
 One run of `27f1d997` with [this patch](time-table-after-speed-changes.patch), which adds a request trace and run-time switches. The machines, profile and [scripts](../../bench/runner/multi_host/README.md) were of the same kind as [before](time-table-0.3.0.md#set-up):
-scale 100, 60 partitions × 3 replicas on 180 virtual machines with 4 cores, six sequencers and 21 drivers. The stream ended at exactly the last of its 242,337,878 events. The check of the answers has not ended yet.
+scale 100, 60 partitions × 3 replicas on 180 virtual machines with 4 cores, six sequencers and 21 drivers. **None of 983,701 checked answers from all phases was wrong**, and the stream ended at exactly the last of its 242,337,878 events.
 
 **The hosts were again badly oversubscribed, and speeds vary between machines and runs.** At peak load the hypervisor withheld 0.60 cores per server, and an idle round trip had a p99 of 51 ms.
 The median machine sent 240 MB/s, wrote 345 MB/s and compressed 26 MB/s on one core; the slowest had 35, 169 and 14.
