@@ -7,6 +7,11 @@ namespace epochgraph {
 namespace {
 
 constexpr double kSampleWeight = 0.5;
+constexpr double kFullWeightWakeUpCount = 400;
+constexpr Duration kSlowCheckInterval = 1ms;
+constexpr Duration kSlowDuration = 2s;
+// On saturated CPUs a standby runs no sooner than the thread that it would relieve.
+constexpr Duration kContendedCheckInterval = 25ms;
 // A quiet host has 1 to 2% of late wake-ups, and gains nothing from polling.
 constexpr double kStartLateShare = 0.04;
 constexpr double kStopLateShare = 0.02;
@@ -22,8 +27,8 @@ constexpr Duration kMaxRetryDelay = 32s;
 // Polling that has lasted this long resets the retry delay.
 constexpr Duration kStableDuration = 2s;
 
-void update_average(double& average, double part, double total) {
-  if (total > 0) average += kSampleWeight * (part / total - average);
+void update_average(double& average, double part, double total, double weight = 1) {
+  if (total > 0) average += kSampleWeight * weight * (part / total - average);
 }
 
 }  // namespace
@@ -32,8 +37,13 @@ LongPollPolicy::LongPollPolicy(std::size_t cpu_count)
     : min_spare_cpu_count_(std::max(kMinSpareCpuCount, kMinSpareCpuShare * cpu_count)) {}
 
 void LongPollPolicy::record_sample(const SchedulingSample& sample, double random_fraction) {
-  update_average(late_share_, sample.late_wake_up_count, sample.wake_up_count);
-  are_cpus_contended_ = sample.spare_cpu_count < kMinSpareCpuCount / 2;
+  // A sample with few wake-ups has less weight.
+  const double count_weight = std::min(1.0, sample.wake_up_count / kFullWeightWakeUpCount);
+  update_average(late_share_, sample.late_wake_up_count, sample.wake_up_count, count_weight);
+  const bool is_slow = sample.has_stall || late_share_ >= kStartLateShare || is_polling_;
+  slow_time_left_ = is_slow ? kSlowDuration : std::max(slow_time_left_ - kInterval, Duration());
+  check_interval_ = slow_time_left_ > Duration() ? kSlowCheckInterval : kQuietCheckInterval;
+  if (sample.spare_cpu_count < kMinSpareCpuCount / 2) check_interval_ = kContendedCheckInterval;
   // More loops need more CPUs, so they must meet the conditions for a start.
   if (sample.loaded_loop_count > std::exchange(loaded_loop_count_, sample.loaded_loop_count))
     is_polling_ = false;

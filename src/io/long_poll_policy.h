@@ -18,18 +18,22 @@ struct SchedulingSample {
   Duration poll_time{};                // Of all loops.
   Duration stolen_poll_time{};         // The part that a hypervisor withheld.
   double spare_cpu_count = 0;          // See SpareCpuMeter.
+  bool has_stall = false;              // A wake-up was later than kStallDelay.
 };
 
 class LongPollPolicy {
  public:
   static constexpr Duration kInterval = 250ms;
   static constexpr Duration kLateWakeUpDelay = 500us;
+  static constexpr Duration kStallDelay = 10ms;
+  static constexpr Duration kQuietCheckInterval = 5ms;
 
   explicit LongPollPolicy(std::size_t cpu_count);
 
   bool should_poll() const { return is_polling_; }
-  // True while so few CPUs are spare that even frequent wake-ups delay other threads.
-  bool are_cpus_contended() const { return are_cpus_contended_; }
+  // Of the standby threads. Their wake-ups delay other threads, so they are frequent only while the
+  // host is slow and has spare CPUs.
+  Duration get_check_interval() const { return check_interval_; }
   // Called every kInterval while a loop is loaded. `random_fraction` is uniform in [0, 1).
   void record_sample(const SchedulingSample& sample, double random_fraction);
 
@@ -39,7 +43,8 @@ class LongPollPolicy {
   const double min_spare_cpu_count_;
   std::size_t loaded_loop_count_ = 0;
   bool is_polling_ = false;
-  bool are_cpus_contended_ = false;
+  Duration check_interval_ = kQuietCheckInterval;
+  Duration slow_time_left_{};  // For which the host still counts as slow.
   // Moving averages.
   double late_share_ = 0;
   double stolen_share_ = 0;

@@ -43,13 +43,24 @@ TEST_F(LongPollPolicyTest, PollsOnlyWhileWakeUpsAreLate) {
   EXPECT_EQ(run_for(10s), 0);
 }
 
+TEST_F(LongPollPolicyTest, QuietHostIsCheckedOftenOnlyAfterAStall) {
+  late_count_ = 4;
+  run_for(1s);
+  EXPECT_EQ(policy_.get_check_interval(), 5ms);
+  policy_.record_sample({1, 100, 1, {}, {}, 4, true}, 0.5);
+  EXPECT_EQ(run_for(1s), 0);
+  EXPECT_EQ(policy_.get_check_interval(), 1ms);
+  run_for(1s);
+  EXPECT_EQ(policy_.get_check_interval(), 5ms);
+}
+
 TEST_F(LongPollPolicyTest, NeverStartsWithoutSpareCpus) {
   spare_cpu_count_ = 0.9;
   EXPECT_EQ(run_for(60s), 0);
-  EXPECT_FALSE(policy_.are_cpus_contended());
+  EXPECT_EQ(policy_.get_check_interval(), 1ms);
   spare_cpu_count_ = 0.1;
   EXPECT_EQ(run_for(1s), 0);
-  EXPECT_TRUE(policy_.are_cpus_contended());
+  EXPECT_EQ(policy_.get_check_interval(), 25ms);
 }
 
 TEST_F(LongPollPolicyTest, LargeHostNeedsMoreSpareCpusAndEachLoopItsOwn) {

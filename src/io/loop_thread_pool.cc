@@ -6,9 +6,6 @@
 namespace epochgraph {
 namespace {
 
-constexpr Duration kCheckInterval = 1ms;
-// On saturated CPUs a standby runs no sooner than the thread that it would relieve.
-constexpr Duration kContendedCheckInterval = 25ms;
 // Longer than an ordinary wake-up.
 constexpr Duration kTakeoverDelay = 200us;
 
@@ -75,12 +72,13 @@ std::optional<std::size_t> LoopThreadPool::wait_for_takeover() {
       std::unique_lock lock(mutex_);
       load_changed_.wait(lock, [this] { return is_stopping_ || count_loaded_loops() > 0; });
     }
-    const Duration interval = are_cpus_contended_ ? kContendedCheckInterval : kCheckInterval;
+    const Duration interval = check_interval_;
     const MonotonicTime sleep_time = std::chrono::steady_clock::now();
     std::this_thread::sleep_for(interval);
     const MonotonicTime now = std::chrono::steady_clock::now();
     ++wake_up_count_;
     if (now - sleep_time > interval + LongPollPolicy::kLateWakeUpDelay) ++late_wake_up_count_;
+    if (now - sleep_time > interval + LongPollPolicy::kStallDelay) has_stall_ = true;
     for (std::size_t index = 0; index < loops_.size(); ++index) {
       LoopState& state = loops_[index];
       if (!state.is_loaded || !state.loop.try_take_over(kTakeoverDelay)) continue;
@@ -108,9 +106,10 @@ void LoopThreadPool::update_policy(MonotonicTime now) {
                                 totals.late_wake_up_count - previous.late_wake_up_count,
                                 totals.poll_time - previous.poll_time,
                                 totals.stolen_poll_time - previous.stolen_poll_time,
-                                cpu_meter_.measure_spare_cpus(now)};
+                                cpu_meter_.measure_spare_cpus(now),
+                                has_stall_.exchange(false)};
   policy_.record_sample(sample, std::uniform_real_distribution<>()(random_generator_));
-  are_cpus_contended_ = policy_.are_cpus_contended();
+  check_interval_ = policy_.get_check_interval();
   for (LoopState& state : loops_) state.loop.set_long_polling_enabled(policy_.should_poll());
 }
 

@@ -1,5 +1,5 @@
 // Runs event loops on a few more threads than there are loops. While a loop is loaded, the standby
-// threads check it every millisecond, or rarely if no CPU is spare. If it has work but its thread
+// threads check it every 1 to 25 ms. If it has work but its thread
 // does not return from waiting, a standby takes over the whole loop, with its connections and
 // timers, and the stalled thread becomes a standby. So a loop runs on one thread at a time, but its
 // tasks must keep nothing in thread-local variables for later tasks. The standbys also measure how
@@ -66,7 +66,8 @@ class LoopThreadPool {
   std::atomic<std::uint64_t> takeover_count_ = 0;
   std::atomic<std::uint64_t> wake_up_count_ = 0;
   std::atomic<std::uint64_t> late_wake_up_count_ = 0;
-  std::atomic<bool> are_cpus_contended_ = false;
+  std::atomic<bool> has_stall_ = false;  // Since the last sample.
+  std::atomic<Duration> check_interval_ = LongPollPolicy::kQuietCheckInterval;
 
   std::mutex mutex_;
   std::condition_variable load_changed_;
