@@ -122,6 +122,7 @@ Some commit ids [no longer resolve](design/unreleased-work.md#commit-ids-that-no
 | [The stream on many starved hosts](design/stream-on-starved-hosts.md) | The leader's messages, and the wait for stalled gateways |
 | [Where the time goes at full size, after the speed changes](design/time-table-after-speed-changes.md) | The same cluster with and without the new mechanisms |
 | [Turns for a partition's writer](design/writer-turns.md) | No reader starves a hub's writer |
+| [The limits after the speed changes](design/limits-after-speed-changes.md) | Two comparisons with 0.3.0 on an idle machine; each new mechanism switched off |
 
 ## After 0.2.1
 

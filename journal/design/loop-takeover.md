@@ -13,7 +13,7 @@ So the gain falls with the worker's utilization. A [late wake-up](late-wake-ups.
 ## Design
 
 The loop moves, and not its connections (`io/loop_thread_pool.h`). A loop has no owner while it waits: the waiting thread collects events on its own stack, and then claims the loop with one compare-and-swap.
-Two standby threads per process look at each loaded loop every millisecond. If it has events, posted tasks or a due timer, and the same wait still lasts 200 µs later, a standby makes that compare-and-swap instead.
+Two standby threads per process look at each loaded loop every millisecond, or every 5 ms on a quiet host. If it has events, posted tasks or a due timer, and the same wait still lasts 200 µs later, a standby makes that compare-and-swap instead.
 The stalled thread later fails its own, drops its events, which are level-triggered, and becomes a standby.
 
 TLS state, the order of pipelined requests, sessions, running queries, other servers' reads and hedge timers all belong to the loop, so none of them changed.
@@ -57,7 +57,7 @@ One run each at 15,000 queries/s and 20,000 events/s, before [the new hedges](sl
 | The same, with that rule and stalled threads | 42, 32, 40 | 35, 21, 28 | |
 
 The quiet runs at 15,000 queries/s used 0.1 to 0.4 more cores. The cause of their higher p99 was not traced; the standbys' 12,000 wake-ups a second may preempt busy workers.
-A variant that checks every 5 ms until it sees a stall or late wake-ups was built, but its only run met heavy stolen time, so it was not adopted.
+A variant that checks every 5 ms until it sees a stall or late wake-ups was built, and adopted after [a comparison on an idle machine](limits-after-speed-changes.md#switching-each-mechanism-off).
 
 ### Saturated CPUs
 
