@@ -569,6 +569,10 @@ One entry for each bug: who found it, its cause, the fix and its test. The READM
 - [CRASH-273: a new UTF-16 file was refused as an appended one](bugs/CRASH-273-utf16-prefix-inside-a-line.md)
 - [CRASH-274: a migrated quantifier over a long list made its message invalid](bugs/CRASH-274-quadratic-presence-test.md)
 - [CRASH-275: the search for an added key property can time out](bugs/CRASH-275-key-probe-timeout.md)
+- [CRASH-280: another sequencer wins the election after a handover](bugs/CRASH-280-named-successor-loses.md)
+- [CRASH-281: staleness approaches 2 s before a slow leader hands over](bugs/CRASH-281-late-handover-from-a-slow-leader.md)
+- [CRASH-282: queries fail after a third of their timeout when a partition's replicas are all slow](bugs/CRASH-282-slow-replicas-count-as-silent.md)
+- [CRASH-283: a third of the queries fail at eight times the peak rate](bugs/CRASH-283-lower-query-capacity.md)
 - [SEC-1: input after a TLS `close_notify` was buffered without a limit](bugs/SEC-1-input-after-close-notify.md)
 - [SEC-2: request headers alone made a gateway allocate gigabytes](bugs/SEC-2-declared-body-size.md)
 - [SEC-3: clients without a token blocked other clients](bugs/SEC-3-clients-without-a-token.md)
