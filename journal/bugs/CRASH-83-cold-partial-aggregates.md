@@ -62,4 +62,5 @@ The limit of the change log may be the further cause on 100 million edges: a win
 
 **Cost.** `/readyz`, a bulk load and a `PUT` of new queries wait for the build. Every replica holds the aggregates of all long lists, whether or not they are read. Cluster version 5 has two new messages.
 
-**Test.** `tests/cluster/queries/test_aggregate_builds.py` and `src/storage/aggregates/aggregate_builder_test.cc`.
+**Test.** `tests/cluster/queries/test_aggregate_builds.py` and `src/storage/aggregates/aggregate_builder_test.cc`. Four of the six cluster tests fail without the fix.
+`tests/known_bugs/test_cold_aggregates.py` shows the remaining case of a parameter in the filter.
