@@ -31,3 +31,12 @@ were real faults that first showed as flaky tests. A failed test stage no longer
 
 On a loaded host, single-threaded model tests took up to five CPU minutes each under ThreadSanitizer, which can find nothing in them; they are now excluded there.
 clang-tidy 22 skips system headers, and took 7.1, 8.7 and 12.1 CPU seconds for three files, against 12.5, 14.8 and 19.8 with version 19. The linter now runs beside the unit tests.
+
+## After the first fixes of 0.3.0
+
+A run with a warm compiler cache took 2,267 s: 325 for the builds, 778 for the linter and the unit tests, 835 for the cluster tests, and 329 for the rest.
+The simulation's seeds started last and ran alone for minutes, and the cluster tests left a third of the cores idle.
+
+Now the longest tests start first, the linter starts as soon as the release build exists, and the cluster tests have 19 workers instead of 16. One more single-threaded test is left out under ThreadSanitizer.
+
+**Failed:** linting with the idle scheduling policy and 12 jobs, beside all test stages. After 20 minutes it had checked 566 of 1,065 files, because the tests left it little time.
