@@ -573,6 +573,7 @@ One entry for each bug: who found it, its cause, the fix and its test. The READM
 - [CRASH-281: staleness approaches 2 s before a slow leader hands over](bugs/CRASH-281-late-handover-from-a-slow-leader.md)
 - [CRASH-282: queries fail after a third of their timeout when a partition's replicas are all slow](bugs/CRASH-282-slow-replicas-count-as-silent.md)
 - [CRASH-283: a third of the queries fail at eight times the peak rate](bugs/CRASH-283-lower-query-capacity.md)
+- [CRASH-290: a slow schema command stalls the leader repeatedly](bugs/CRASH-290-slow-schema-command.md)
 - [SEC-1: input after a TLS `close_notify` was buffered without a limit](bugs/SEC-1-input-after-close-notify.md)
 - [SEC-2: request headers alone made a gateway allocate gigabytes](bugs/SEC-2-declared-body-size.md)
 - [SEC-3: clients without a token blocked other clients](bugs/SEC-3-clients-without-a-token.md)
