@@ -12,8 +12,12 @@ endif()
 if(CMAKE_SYSTEM_PROCESSOR STREQUAL "x86_64")
   add_compile_options(-march=x86-64-v2)
 endif()
+# Debug information is most of each executable, and an ordinary archive copies its object files.
+add_link_options(LINKER:--compress-debug-sections=zlib)
+set(CMAKE_CXX_ARCHIVE_CREATE "<CMAKE_AR> qc --thin <TARGET> <LINK_FLAGS> <OBJECTS>")
+set(CMAKE_CXX_ARCHIVE_APPEND "<CMAKE_AR> q --thin <TARGET> <LINK_FLAGS> <OBJECTS>")
 if(EPOCHGRAPH_SANITIZERS)
-  add_compile_options(-fsanitize=${EPOCHGRAPH_SANITIZERS} -fno-sanitize-recover=all)
+  add_compile_options(-fsanitize=${EPOCHGRAPH_SANITIZERS} -fno-sanitize-recover=all -gz)
   add_link_options(-fsanitize=${EPOCHGRAPH_SANITIZERS})
 endif()
 

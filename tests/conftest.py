@@ -2,6 +2,8 @@
 
 import contextlib
 import itertools
+import shutil
+from pathlib import Path
 from typing import Optional
 
 import pytest
@@ -9,6 +11,30 @@ import pytest
 pytest.register_assert_rewrite("harness")
 
 from harness.cluster import Cluster  # noqa: E402
+
+HAS_FAILED = pytest.StashKey[bool]()
+TEMPORARY_DIRECTORY = pytest.StashKey[Path]()
+
+
+def pytest_collection_modifyitems(items: list[pytest.Item]) -> None:
+    """Starts the recorded histories first, since they take longest."""
+    items.sort(key=lambda item: not item.nodeid.startswith("tests/history/"))
+
+
+@pytest.fixture
+def tmp_path(tmp_path: Path, request: pytest.FixtureRequest) -> Path:
+    """Like pytest's, but deleted unless the test fails."""
+    request.node.stash[TEMPORARY_DIRECTORY] = tmp_path
+    return tmp_path
+
+
+@pytest.hookimpl(hookwrapper=True, tryfirst=True)
+def pytest_runtest_makereport(item: pytest.Item):
+    report = (yield).get_result()
+    item.stash[HAS_FAILED] = report.failed or item.stash.get(HAS_FAILED, False)
+    if report.when == "teardown" and not item.stash[HAS_FAILED]:
+        if directory := item.stash.get(TEMPORARY_DIRECTORY, None):
+            shutil.rmtree(directory, ignore_errors=True)
 
 
 @contextlib.contextmanager
