@@ -11,6 +11,7 @@ import pytest
 
 from harness.client import wait_until
 from harness.cluster import Cluster
+from harness.markers import HAS_SANITIZER
 
 HELLO, RESET, RUN, BEGIN, DISCARD, PULL, SUCCESS = 0x01, 0x0F, 0x10, 0x11, 0x2F, 0x3F, 0x70
 IGNORED = 0x7E
@@ -222,4 +223,4 @@ def test_connections_move_to_more_workers_under_load(start_cluster) -> None:
         return client.fetch_metric("bolt_moved_connections_total", "local")[0] >= 3
 
     # One attempt takes a minute under ThreadSanitizer.
-    wait_until(has_load_moved_connections, "moved connections", 240)
+    wait_until(has_load_moved_connections, "moved connections", 240 if HAS_SANITIZER else 60)

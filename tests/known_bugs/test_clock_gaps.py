@@ -3,13 +3,11 @@
 from collections.abc import Callable
 from pathlib import Path
 
-import pytest
-
 from cluster.test_clock import HOUR_S, get_time_ms, reboot_sequencers
 from harness.client import wait_until
 from harness.cluster import Cluster
 from harness.events import delete_node, upsert_edge, upsert_node
-from harness.markers import BugIsPresent, expect_bug
+from harness.markers import BugIsPresent, expect_bug, require_fix
 from harness.model import format_timestamp
 
 EDGE_TYPE = {
@@ -20,7 +18,7 @@ EDGE_TYPE = {
 SCHEMA = {"nodes": {"A": {"id": "int"}}, "edges": {"E": EDGE_TYPE}}
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="R10")
+@expect_bug("R10")
 def test_upsert_of_a_hidden_edge_starts_anew(
     start_cluster: Callable[..., Cluster], tmp_path: Path
 ) -> None:
@@ -32,7 +30,7 @@ def test_upsert_of_a_hidden_edge_starts_anew(
     cluster.wait_until_healthy()
     edge = upsert_edge("E", ("A", 1), ("A", 2), at=get_time_ms(2 * HOUR_S))
     epoch = client.append_events([edge])["epoch"]
-    assert client.fetch_rows("MATCH ()-[r]->() RETURN r.note", min_epoch=epoch) == [[None]]
+    require_fix(client.fetch_rows("MATCH ()-[r]->() RETURN r.note", min_epoch=epoch) == [[None]])
 
 
 @expect_bug("R2")

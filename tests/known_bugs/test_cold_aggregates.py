@@ -2,11 +2,10 @@
 
 from typing import Callable
 
-import pytest
-
 from harness.client import wait_until
 from harness.cluster import Cluster
 from harness.events import upsert_edge
+from harness.markers import BugIsPresent, expect_bug
 
 EDGE_COUNT = 20_000
 SCHEMA = {
@@ -18,7 +17,7 @@ QUERY = (
 )
 
 
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="CRASH-83")
+@expect_bug("CRASH-83")
 def test_stored_query_with_a_parameter_in_its_filter_does_not_scan_a_hub_after_a_restart(
     start_cluster: Callable[..., Cluster],
 ) -> None:
@@ -46,4 +45,4 @@ def test_stored_query_with_a_parameter_in_its_filter_does_not_scan_a_hub_after_a
     cluster.wait_until_healthy()
     edges_read = count_edges_read()
     if edges_read >= EDGE_COUNT // 10:
-        pytest.fail(f"the first query read {edges_read} of {EDGE_COUNT} edges")
+        raise BugIsPresent(f"the first query read {edges_read} of {EDGE_COUNT} edges")

@@ -1,15 +1,14 @@
 """Open bugs of Kafka sources. Each test passes once its bug is fixed."""
 
-import pytest
-
 from cluster.kafka.test_kafka_protocol import broker, cluster, source  # noqa: F401
 from cluster.kafka.test_kafka_recovery import START_MS, make_timed_log
 from harness.events import upsert_node
 from harness.kafka_source import Source
+from harness.markers import expect_bug, require_fix
 from harness.scripted_broker import PartitionLog, ScriptedBroker
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="LOSS-19")
+@expect_bug("LOSS-19")
 def test_renamed_optional_field_is_noticed(
     broker: ScriptedBroker, source: Source  # noqa: F811
 ) -> None:
@@ -22,10 +21,10 @@ def test_renamed_optional_field_is_noticed(
         lambda body: body["halt"] or [entry["next_offset"] for entry in body["partitions"]] == [1],
         "halt or end of the topic",
     )
-    assert status["state"] == "halted"
+    require_fix(status["state"] == "halted")
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="LOSS-94")
+@expect_bug("LOSS-94")
 def test_start_time_passes_no_removed_message_that_was_out_of_order(
     broker: ScriptedBroker, source: Source  # noqa: F811
 ) -> None:
@@ -33,4 +32,4 @@ def test_start_time_passes_no_removed_message_that_was_out_of_order(
     log.batches[0] = b""
     broker.cleanup_policy = "compact"
     broker.partitions.append(log)
-    assert source.send_definition(start={"timestamp": START_MS}).status == 400
+    require_fix(source.send_definition(start={"timestamp": START_MS}).status == 400)

@@ -11,15 +11,12 @@ from cluster.test_release_fixtures import ARCHIVES_BEFORE_VERSION_4, Release, pr
 from harness.client import Client, wait_until
 from harness.events import delete_node, upsert_node
 from harness.kafka_source import Source
+from harness.markers import expect_bug, require_fix
 
 SCHEMA = {
     "nodes": {"Item": {"id": "string", "props": {"at": "timestamp", "size": "int"}}},
     "edges": {},
 }
-
-
-def expect_failure(bug_id: str) -> pytest.MarkDecorator:
-    return pytest.mark.xfail(strict=True, raises=AssertionError, reason=bug_id)
 
 
 @pytest.fixture
@@ -46,31 +43,31 @@ def wait_for_first_message(source: Source) -> dict:
     )
 
 
-@expect_failure("R12")
+@expect_bug("R12")
 def test_avro_key_without_a_prefix_is_not_text(client: Client) -> None:
     key = "c4ca4238-a0b9-2382-0dcc-509a6f75849b"
     # H is Avro's encoding of the length 36.
     result = preview_message(client, delete_node(("Item", "key")), {"key": "H" + key})
-    assert result["error"] or result["events"][0]["id"] == key
+    require_fix(result["error"] or result["events"][0]["id"] == key)
 
 
-@expect_failure("R12")
+@expect_bug("R12")
 def test_digits_of_a_time_are_not_milliseconds(client: Client) -> None:
     entry = upsert_node(("Item", "'a'"), at="value.at")
     result = preview_message(client, entry, {"value": {"at": 202701060930}})
-    assert result["error"] or str(result["events"][0]["props"]["at"]).startswith("2027-")
+    require_fix(result["error"] or str(result["events"][0]["props"]["at"]).startswith("2027-"))
 
 
-@expect_failure("WRONG-92")
+@expect_bug("WRONG-92")
 def test_unchanged_array_of_floats_keeps_its_property(client: Client) -> None:
     # Debezium's update of another column, without REPLICA IDENTITY FULL.
     update = {"op": "u", "before": None, "after": {"id": "a", "weights": None}}
     entry = upsert_node(("Item", "value.after.id"), size="size(value.after.weights)")
     result = preview_message(client, entry, {"value": update})
-    assert result["error"] or result["events"][0]["props"] == {}
+    require_fix(result["error"] or result["events"][0]["props"] == {})
 
 
-@expect_failure("LOSS-101")
+@expect_bug("LOSS-101")
 def test_legacy_ids_keep_two_times_apart(client: Client) -> None:
     schema = {"name": "io.debezium.time.MicroTimestamp"}
     first, second = (
@@ -83,10 +80,10 @@ def test_legacy_ids_keep_two_times_apart(client: Client) -> None:
         )
         for microseconds in (0, 800)
     )
-    assert second["error"] or first["events"] != second["events"]
+    require_fix(second["error"] or first["events"] != second["events"])
 
 
-@expect_failure("LOSS-19")
+@expect_bug("LOSS-19")
 def test_avro_field_renamed_without_an_alias_is_noticed(
     client: Client, kafka, registry  # noqa: F811
 ) -> None:
@@ -107,7 +104,7 @@ def test_avro_field_renamed_without_an_alias_is_noticed(
         value_format="avro",
         mapping=[{"when": "has(value.amount)", **upsert_node(("Item", "'a'"))}],
     )
-    assert wait_for_first_message(source)["state"] == "halted"
+    require_fix(wait_for_first_message(source)["state"] == "halted")
 
 
 def preview_legacy_entry(tmp_path: Path, brokers: str, entry: dict, value: dict) -> dict:
@@ -130,17 +127,19 @@ def preview_legacy_entry(tmp_path: Path, brokers: str, entry: dict, value: dict)
         cluster.port_lock.close()
 
 
-@expect_failure("R39")
+@expect_bug("R39")
 def test_migrated_null_removes_its_property(tmp_path: Path, kafka) -> None:  # noqa: F811
     entry = upsert_node(("Account", 1), n="nullIf(value.kind, head([i IN value.items | i.a]))")
     result = preview_legacy_entry(tmp_path, kafka.brokers, entry, {"kind": None, "items": [{}]})
-    assert result["events"][0]["props"] == {"n": None}
+    require_fix(result["events"][0]["props"] == {"n": None})
 
 
-@expect_failure("CRASH-274")
+@expect_bug("CRASH-274")
 def test_compound_condition_takes_a_long_list(tmp_path: Path, kafka) -> None:  # noqa: F811
     entry = upsert_node(("Account", 1)) | {
         "when": "any(i IN value.items WHERE i.a > 1 AND i.b = 1)"
     }
     items = [{"b": 1}] * 2000 + [{"a": 0}]
-    assert preview_legacy_entry(tmp_path, kafka.brokers, entry, {"items": items})["error"] is None
+    require_fix(
+        preview_legacy_entry(tmp_path, kafka.brokers, entry, {"items": items})["error"] is None
+    )

@@ -3,6 +3,7 @@
 import pytest
 
 from harness.client import Client
+from harness.markers import expect_bug, require_fix
 
 SCHEMA = {
     "nodes": {
@@ -19,13 +20,13 @@ def client(start_cluster) -> Client:
     return client
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="WRONG-23")
+@expect_bug("WRONG-23")
 def test_digits_below_a_millisecond_are_kept_or_refused(client: Client) -> None:
     query = "RETURN datetime('2027-01-06T09:30:00.0009Z') > datetime('2027-01-06T09:30:00.0001Z')"
-    assert client.post_query(query).body.get("rows") != [[False]]
+    require_fix(client.post_query(query).body.get("rows") != [[False]])
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="WRONG-23")
+@expect_bug("WRONG-23")
 def test_order_of_durations_agrees_with_their_equality(client: Client) -> None:
     query = "WITH duration('P1D') AS a, duration('PT24H') AS b RETURN (a <= b AND a >= b) = (a = b)"
-    assert client.fetch_rows(query) == [[True]]
+    require_fix(client.fetch_rows(query) == [[True]])

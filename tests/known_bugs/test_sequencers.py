@@ -5,15 +5,15 @@ import subprocess
 from pathlib import Path
 from typing import Callable
 
-import pytest
 from harness.client import wait_until
 from harness.cluster import BINARY, Cluster
 from harness.host_rollback import grow_and_roll_back, start_rolled_back_host
+from harness.markers import BugIsPresent, expect_bug, require_fix
 
 NOOP = {"op": "noop"}
 
 
-@pytest.mark.xfail(strict=True, reason="CRASH-27")
+@expect_bug("CRASH-27")
 def test_writes_continue_with_one_sequencer_down_and_another_rebooted(
     start_cluster: Callable[..., Cluster], tmp_path: Path
 ) -> None:
@@ -25,14 +25,14 @@ def test_writes_continue_with_one_sequencer_down_and_another_rebooted(
     flags = ["--config", cluster.directory / "cluster.toml", "--data-dir", tmp_path / "rebooted"]
     with subprocess.Popen([BINARY, "node", "--id", "n2", *flags]) as node:
         try:
-            assert (
-                cluster.create_client().post_events("s", [NOOP], 1, timeout_ms=5000).status == 200
-            )
+            reply = cluster.create_client().post_events("s", [NOOP], 1, timeout_ms=5000)
+            assert node.poll() is None and reply.status in (200, 503, 504)
+            require_fix(reply.status == 200)
         finally:
             node.kill()
 
 
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="LOSS-11")
+@expect_bug("LOSS-11")
 def test_rolled_back_host_accepts_nothing_while_the_others_are_down(
     start_cluster: Callable[..., Cluster], tmp_path: Path
 ) -> None:
@@ -42,4 +42,4 @@ def test_rolled_back_host_accepts_nothing_while_the_others_are_down(
     client = cluster.create_client()
     wait_until(client.get_status, "gateway")
     if client.post_events("other", [NOOP], 1, timeout_ms=30_000).status == 200:
-        pytest.fail("a log without the acknowledged event was continued")
+        raise BugIsPresent("a log without the acknowledged event was continued")

@@ -7,12 +7,12 @@ import time
 from pathlib import Path
 from typing import Callable
 
-import pytest
 from harness.cluster import Cluster
+from harness.markers import BugIsPresent, expect_bug
 from harness.moved_replica import ReplicaMove
 
 
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="LOSS-52")
+@expect_bug("LOSS-52")
 def test_replicas_from_before_a_move_elect_no_old_log(
     start_cluster: Callable[..., Cluster], tmp_path: Path
 ) -> None:
@@ -31,5 +31,5 @@ def test_replicas_from_before_a_move_elect_no_old_log(
     while time.monotonic() < deadline:
         with contextlib.suppress(ConnectionError):
             if cluster.create_client().get_status()["leader"]:
-                pytest.fail("a sequencer without the acknowledged epoch leads")
+                raise BugIsPresent("a sequencer without the acknowledged epoch leads")
         time.sleep(0.1)

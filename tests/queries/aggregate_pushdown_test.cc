@@ -67,12 +67,18 @@ TEST_P(AggregatePushdownTest, FoldsEqualBatches) {
     const std::string text = fmt::format(
         "{}RETURN count(*), sum(p.fee), avg(CASE WHEN p.declined THEN p.amount END)", pattern);
     const PaymentGraph::Answer expected = run_reference(PlannerRule::kEdgeTotals, text);
+    std::uint64_t total_read_count = 0;
+    bool has_built_tiles = false;
     for (int count = 0; count < 3; ++count) {
       const PaymentGraph::Answer answer = graph_.run_query(text);
       EXPECT_EQ(answer.rows, expected.rows) << text;
-      // The first two may build tiles, which also hold edges outside of the window.
-      EXPECT_LE(answer.count_reads(), (count < 2 ? 3 : 2) * expected.count_reads() / 2) << text;
+      total_read_count += answer.count_reads();
+      if (answer.count_reads() <= expected.count_reads()) continue;
+      // One of the first two may build tiles, which also hold edges outside of the window.
+      EXPECT_FALSE(std::exchange(has_built_tiles, true) || count == 2) << text;
+      EXPECT_LE(answer.count_reads(), 3 * expected.count_reads() / 2) << text;
     }
+    EXPECT_LE(total_read_count, 3 * expected.count_reads()) << text;
   }
 }
 

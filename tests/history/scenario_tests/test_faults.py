@@ -36,8 +36,6 @@ RUNS = {
 @pytest.mark.parametrize("name", RUNS)
 def test_history_keeps_the_promises(tmp_path: Path, name: str) -> None:
     scenarios, options, probe = RUNS[name]
-    if probe == ADD_TUN_DEVICE and not os.path.exists("/dev/net/tun"):
-        pytest.skip("delayed links need /dev/net/tun, which a container may lack")
     command = ["unshare", "--net", "--mount", "sh", "-c", probe]
     result = subprocess.run(command, cwd=tmp_path, capture_output=True, text=True)
     if result.returncode != 0:
