@@ -1,19 +1,23 @@
 # CRASH-150: the plans of waiting queries end a gateway
 
-**Open after one attempt.**
-
 **Found by** a model tester of the fix of [CRASH-111](CRASH-111-grants-of-waiting-queries.md). 0.3.0 has it too.
 
 **Symptom.** A gateway has a limit of 512 MiB and 8 workers, and storage is paused. It receives 500 requests of 20 queries, 1.7 kB each, that differ in a literal.
 It ended in 6 of the tester's 7 runs, most often with `std::bad_alloc`. One exit was SIGSEGV and one had no message; those were not analysed.
-With 100 queries of 120 bytes per request, each with its id as a literal, it ended in 3 of 9 runs. The same loads with repeated texts succeed.
+The same loads with repeated texts succeed.
 
-**Cause, from the code.** Each waiting statement holds its own plan, which the limit of the plan cache does not cover. Nothing charged it.
-[CRASH-96](CRASH-96-planning-exceeds-the-memory-limit.md) differs: there, the planning of one large text exceeds the limit.
+**Cause, from the code.** Each waiting statement holds its own plan, and three kinds of plans were not charged:
 
-**Attempt.** A request without a grant now needs 256 KiB of spare memory before each compilation. That is kept, since it completes CRASH-111's fix, but the gateway still ended in 19 of 20 runs of the test.
-So there is a further cause, which was not traced. The requests' buffers and the queued copies of their texts are candidates.
+- A request got its grants on arrival, but its texts waited in the compiler's queue. Requests without grants took the memory meanwhile, and the granted texts were then compiled without a check.
+- A text without a grant was charged 256 KiB, whatever its plan took.
+- Each worker's plan cache could grow to 32 MiB, whatever the process's limit. Distinct texts reach that without any waiting.
 
-**Workaround.** Pass values as parameters, so that queries share their plans.
+**Failed attempt.** Only the charge of 256 KiB. The gateway still ended in 19 of 20 runs.
 
-**Test.** `tests/known_bugs/test_waiting_plans.py`. It is not strict, because the exit depends on a race with the memory measurement. It passes if all requests have the same 20 texts.
+**Fix.** A compilation is charged what it allocates ([CRASH-96](CRASH-96-planning-exceeds-the-memory-limit.md)). Only the first 32 plans of a gateway's only request have a grant.
+A request that has waited keeps its grants only if they still fit. A plan cache halves, down to 2 MiB, when a compilation is refused or when less than four times its size is spare.
+The parts were not tested separately. The tester's load then passed in 12 of 12 runs.
+
+**Cost.** A server that is short of memory compiles more often, and may refuse a new text with `THROTTLED`.
+
+**Test.** `test_waiting_queries_with_distinct_texts` and `test_plan_cache_shrinks_to_the_spare_memory` in `tests/cluster/memory/test_plan_memory.py`.

@@ -5,6 +5,7 @@
 #include <cmath>
 #include <limits>
 
+#include "base/compilation_memory.h"
 #include "base/text.h"
 #include "cypher/binder/query_binder.h"
 #include "cypher/binder/static_typing.h"
@@ -80,6 +81,7 @@ Expression make_all_predicate(VariableId variable, Expression list, Expression c
 }
 
 Expression QueryBinder::bind_expression(const ExpressionSyntax& syntax) {
+  check_compilation_memory();
   if (const auto variable = find_substitution(syntax)) return make_variable_expression(*variable);
   Expression expression = bind_operation(syntax);
   // A member has its own source, whatever else its map or list contains.

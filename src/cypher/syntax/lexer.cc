@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <charconv>
 
+#include "base/compilation_memory.h"
 #include "base/text.h"
 #include "cypher/value/unicode.h"
 
@@ -223,6 +224,7 @@ std::vector<Token> split_into_tokens(std::string_view query_text, std::size_t ma
   std::vector<std::uint32_t> open_indexes;
   do {
     const auto index = static_cast<std::uint32_t>(tokens.size());
+    check_compilation_memory();
     const Token& token = tokens.emplace_back(lexer.read_token());
     if (token.kind != TokenKind::kSymbol) continue;
     if (token.text == "(" || token.text == "[" || token.text == "{") {

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "base/compilation_memory.h"
 #include "base/text.h"
 #include "cypher/value/unicode.h"
 
@@ -12,6 +13,7 @@ const Token& TokenCursor::peek_token(std::size_t distance) const {
 }
 
 const Token& TokenCursor::take_token() {
+  check_compilation_memory();
   const Token& token = peek_token();
   if (token.kind != TokenKind::kEnd) ++index_;
   return token;
@@ -34,6 +36,7 @@ bool TokenCursor::is_at_name(std::size_t distance) const {
 
 bool TokenCursor::accept_token(std::string_view expected) {
   if (!is_at(expected)) return false;
+  check_compilation_memory();
   ++index_;
   return true;
 }

@@ -1,5 +1,6 @@
 #include "gateway/query/query_admission.h"
 
+#include <absl/container/flat_hash_set.h>
 #include <absl/container/inlined_vector.h>
 
 #include <algorithm>
@@ -23,6 +24,32 @@ constexpr int kGrantDivisor = 2;
 // An upper estimate of a statement's entries in the coordinator, the runner and the response.
 constexpr std::size_t kWaitingStatementBytes = 1024;
 
+// Counts parameters that several statements share once. The statements either share their whole
+// map, or have their own maps with shared values.
+class ParameterCounter {
+ public:
+  std::size_t count_new_bytes(const Value& parameters) {
+    if (is_repeated(parameters)) return sizeof(Value);
+    std::size_t byte_count = parameters.get_byte_size();
+    if (byte_count < kMinTrackedBytes || !parameters.is_map()) return byte_count;
+    for (const MapEntry& entry : parameters.get_entries()) {
+      if (is_repeated(entry.value)) byte_count -= entry.value.get_byte_size() - sizeof(Value);
+    }
+    return byte_count;
+  }
+
+ private:
+  // The parameters of a usual request need no hash set.
+  static constexpr std::size_t kMinTrackedBytes = 2048;
+
+  bool is_repeated(const Value& value) {
+    return value.get_byte_size() >= kMinTrackedBytes && value.get_reference_count() > 1 &&
+           !addresses_.insert(value.get_address()).second;
+  }
+
+  absl::flat_hash_set<const void*> addresses_;
+};
+
 Status check_queue_delay(Duration delay, Duration max_delay) {
   if (delay <= max_delay) return {};
   return make_error(ErrorCode::kThrottled, "overloaded: queries wait {} ms to start",
@@ -33,9 +60,10 @@ Status check_queue_delay(Duration delay, Duration max_delay) {
 
 std::size_t compute_input_bytes(const QueryRequest& input) {
   std::size_t byte_count = 0;
+  ParameterCounter counter;
   for (const Statement& statement : input.statements) {
-    byte_count +=
-        statement.text.size() + statement.name.size() + statement.parameters.get_byte_size();
+    byte_count += statement.text.size() + statement.name.size() +
+                  counter.count_new_bytes(statement.parameters);
   }
   if (input.events) byte_count += input.events->json.size();
   for (const StreamSeq& position : input.options.min_positions) {
@@ -74,6 +102,10 @@ bool QueryAdmission::has_memory_grants(std::size_t statement_count, std::size_t 
              grant_limit_bytes_;
 }
 
+bool QueryAdmission::is_only_request(std::size_t statement_count) const {
+  return std::cmp_less_equal(pending_statement_count_.get_total(), statement_count);
+}
+
 Status QueryAdmission::admit_request(const QueryRequest& input, std::size_t input_bytes,
                                      bool has_memory_grant, MonotonicTime now) {
   RETURN_IF_ERROR(check_request(input, input_bytes, now));
@@ -81,8 +113,17 @@ Status QueryAdmission::admit_request(const QueryRequest& input, std::size_t inpu
     RETURN_IF_ERROR(check_request_memory(input.statements.size() + 1, input_bytes));
   if (may_wait_for_epoch(input)) RETURN_IF_ERROR(reserve_capacity(input, now));
   pending_statement_count_.add_amount(std::max<std::int64_t>(std::ssize(input.statements), 1));
-  pending_bytes_.add_amount(static_cast<std::int64_t>(input_bytes));
+  pending_bytes_.add_amount(compute_pending_bytes(input_bytes));
   return {};
+}
+
+// A request that fills the limit by itself is admitted only while no other is pending. Its whole
+// size would then get all others refused.
+std::int64_t QueryAdmission::compute_pending_bytes(std::size_t input_bytes) const {
+  const std::int64_t limit = settings_.max_pending_query_bytes;
+  return std::cmp_greater(input_bytes, limit - limit / kReserveDivisor)
+             ? (limit + 1) / 2
+             : static_cast<std::int64_t>(input_bytes);
 }
 
 Status QueryAdmission::reserve_capacity(const QueryRequest& input, MonotonicTime now) {
@@ -99,7 +140,7 @@ Status QueryAdmission::reserve_capacity(const QueryRequest& input, MonotonicTime
 void QueryAdmission::release_request(std::size_t statement_count, std::size_t input_bytes) {
   pending_statement_count_.add_amount(
       -static_cast<std::int64_t>(std::max<std::size_t>(statement_count, 1)));
-  pending_bytes_.add_amount(-static_cast<std::int64_t>(input_bytes));
+  pending_bytes_.add_amount(-compute_pending_bytes(input_bytes));
   GRAPH_CHECK(
       pending_statement_count_.get_own_amount() >= 0 && pending_bytes_.get_own_amount() >= 0,
       "a request of {} bytes releases more than is pending", input_bytes);

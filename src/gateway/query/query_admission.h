@@ -23,6 +23,12 @@ class QueryAdmission {
   // Whether each statement of a new request may use kMemoryGrantBytes without asking the budget:
   // the grants of all pending statements then fit in the memory, or the request is the only one.
   bool has_memory_grants(std::size_t statement_count, std::size_t input_bytes) const;
+  // Whether a pending request of `statement_count` statements is the only one of the process.
+  bool is_only_request(std::size_t statement_count) const;
+  // For a pending request that has waited. Requests without grants may have taken its memory.
+  bool has_valid_grants(std::size_t statement_count) const {
+    return is_only_request(statement_count) || has_memory_grants(0, 0);
+  }
   // An accepted request is pending until release_request.
   Status admit_request(const QueryRequest& input, std::size_t input_bytes, bool has_memory_grant,
                        MonotonicTime now);
@@ -37,6 +43,7 @@ class QueryAdmission {
 
  private:
   Status check_request(const QueryRequest& input, std::size_t input_bytes, MonotonicTime now);
+  std::int64_t compute_pending_bytes(std::size_t input_bytes) const;
   std::int64_t get_unfinished_count() const;
   bool is_overloaded(Duration timeout, MonotonicTime now) const;
   void record_arrival(Duration timeout, bool is_refused, MonotonicTime now);

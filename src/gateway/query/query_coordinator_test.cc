@@ -422,6 +422,42 @@ TEST_F(QueryCoordinatorTest, RefusesAtOnceWhenTheQueueIsTooSlowOrFull) {
   EXPECT_TRUE(run_query(kLocalQuery)->results.at(0));
 }
 
+TEST(QueryAdmissionTest, OneRequestWithLargeParametersGetsNoOtherRefused) {
+  constexpr std::size_t kLimitBytes = 1 << 20;
+  FakeCluster cluster;
+  Gateway& gateway = cluster.start_gateway({.max_pending_query_bytes = kLimitBytes});
+  cluster.commit_schema(*parse_schema_json(R"({"nodes": {"A": {"id": "int"}}})"));
+  cluster.run_for(50ms);
+  std::deque<Outcome<QueryResponse>> outcomes;
+  // An admitted request waits for its epoch until its timeout.
+  const auto is_admitted = [&](QueryRequest request) {
+    request.options = {.timeout = 1s, .min_epoch = Epoch(1'000'000)};
+    gateway.get_frontend().execute_queries(std::move(request),
+                                           outcomes.emplace_back().make_callback(cluster));
+    return !outcomes.back().result;
+  };
+  const auto make_parameters = [](std::size_t byte_count) {
+    return Value::make_map({{"text", Value::make_string(std::string(byte_count, 'x'))}});
+  };
+
+  const Value shared = make_parameters(kLimitBytes / 8);
+  QueryRequest batch;
+  for (int index = 0; index < 20; ++index) {
+    batch.statements.push_back({kLocalQuery, shared});
+    batch.statements.push_back(
+        {kLocalQuery, Value::make_map({shared.get_entries()[0], {"own", Value::make_int(index)}})});
+  }
+  EXPECT_TRUE(is_admitted(std::move(batch)));
+  EXPECT_TRUE(is_admitted({{{kLocalQuery, make_parameters(kLimitBytes / 4 * 3)}}}));
+  EXPECT_FALSE(is_admitted({{{kLocalQuery, make_parameters(kLimitBytes / 4)}}}));
+  cluster.run_for(2s);
+
+  EXPECT_TRUE(is_admitted({{{kLocalQuery, make_parameters(2 * kLimitBytes)}}}));
+  EXPECT_TRUE(is_admitted({{{kLocalQuery}}}));
+  EXPECT_FALSE(is_admitted({{{kLocalQuery, make_parameters(2 * kLimitBytes)}}}));
+  cluster.run_for(2s);
+}
+
 TEST_F(QueryCoordinatorTest, RefusesBeforeParsingWhenEvenCheapQueriesWaitTooLong) {
   run_query(kLocalQuery);
   fill_iterations();

@@ -110,26 +110,32 @@ std::ptrdiff_t count_unmatchable_variables(const BoundQuery& query) {
   });
 }
 
-// Empty if the query keeps its meaning.
-std::string describe_breakage(std::string_view text, const CatalogPtr& current,
-                              const CatalogPtr& changed, const QuerySettings& settings) {
+bool is_throttled(const Result<QueryPlanPtr>& plan) {
+  return !plan && plan.get_error().code == ErrorCode::kThrottled;
+}
+
+// Empty if the query keeps its meaning. Fails if the process lacks the memory to compile it.
+Result<std::string> describe_breakage(std::string_view text, const CatalogPtr& current,
+                                      const CatalogPtr& changed, const QuerySettings& settings) {
   const Result<QueryPlanPtr> before = compile_plan(text, current, settings);
-  if (!before) return {};
+  if (is_throttled(before)) return before.get_error();
+  if (!before) return std::string();
   const Result<QueryPlanPtr> after = compile_plan(text, changed, settings);
+  if (is_throttled(after)) return after.get_error();
   if (!after) return after.get_error().message;
   for (const auto& read : (*after)->query.null_property_reads) {
     if (std::ranges::count((*before)->query.null_property_reads, read) == 0)
       return fmt::format("the property {} would always be null", quote_text(read.second));
   }
   if (count_unmatchable_variables((*after)->query) > count_unmatchable_variables((*before)->query))
-    return "one of its patterns could never match";
+    return std::string("one of its patterns could never match");
   for (const DeclaredProperty& property : list_read_properties((*before)->query, current->schema)) {
     if (is_declared(property, changed->schema)) continue;
     return fmt::format("it may read the property {} of the {} {}, which the change removes",
                        quote_text(property.name), property.is_of_edge ? "edge type" : "label",
                        quote_text(property.owner_name));
   }
-  return {};
+  return std::string();
 }
 
 }  // namespace
@@ -138,13 +144,14 @@ Status check_sets_stay_valid(const QuerySetTable& table, const CatalogPtr& curre
                              const CatalogPtr& changed, const QuerySettings& settings) {
   for (const auto& [name, set] : table.sets) {
     for (std::size_t index = 0; index < set->queries.size(); ++index) {
-      const std::string breakage =
+      const Result<std::string> breakage =
           describe_breakage(set->queries[index].text, current, changed, settings);
-      if (breakage.empty()) continue;
+      RETURN_IF_ERROR(breakage);
+      if (breakage->empty()) continue;
       return make_error(ErrorCode::kInvalidSchema,
                         "the change would make {} of the query set {} invalid: {}; change or "
                         "delete the set first",
-                        describe_query(*set, index), quote_text(name), breakage);
+                        describe_query(*set, index), quote_text(name), *breakage);
     }
   }
   return {};

@@ -166,6 +166,8 @@ class QueryExecution::Implementation {
                      const QuerySnapshot& snapshot) {
     if (thread_ == ExecutionThread::kEventLoop) return request_worker();
     Result<QueryPlanPtr> guarded_plan = compile_plan(text, plan_->catalog, context_.settings);
+    if (!guarded_plan && guarded_plan.get_error().code == ErrorCode::kThrottled)
+      error_ = guarded_plan.get_error();
     if (!guarded_plan) return;  // It exceeds a limit, so the constant's error stands.
     QueryPlanPtr original_plan = plan_;
     std::string constant_error = error_.message;

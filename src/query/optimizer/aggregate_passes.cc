@@ -4,6 +4,7 @@
 #include <map>
 
 #include "base/codec.h"
+#include "base/compilation_memory.h"
 #include "cypher/functions/partial_aggregate.h"
 #include "query/optimizer/edge_fold_planner.h"
 #include "query/optimizer/sink_pushdown.h"
@@ -21,6 +22,8 @@ using enum AggregateFunction;
 
 // Bounds the plan, which has a field for each pair of a pass and an aggregate or a range.
 constexpr std::size_t kMaxAggregateCount = 32;
+// Above this many fields in all lists of all passes, the edges become rows instead.
+constexpr std::size_t kMaxFieldCount = 1 << 20;
 
 bool is_int_literal(const PlanExpression& expression, std::int64_t value) {
   return expression.literal.is_int() && expression.literal.get_int() == value;
@@ -98,6 +101,9 @@ class PassPlanner {
       passes_.emplace_back();
     }
     if (!conditions_.empty() && !std::ranges::all_of(passes_, is_plain_distinct_pass)) return;
+    // Older servers compare the plan's hash.
+    if (plan_.catalog->cluster_version >= kFifthClusterVersion && count_fields() > kMaxFieldCount)
+      return;
     for (auto& [filter, range] : id_exclusions_) {
       filter->predicate = make_literal(Value::make_bool(true));
       expand_.ranges.push_back(std::move(range));
@@ -130,6 +136,13 @@ class PassPlanner {
   };
 
   bool is_enabled(PlannerRule rule) const { return !contains_rule(disabled_rules_, rule); }
+
+  // Of the lists that replace_lists would create.
+  std::size_t count_fields() const {
+    std::size_t field_count = columns_.size() + expand_.ranges.size();
+    for (const Pass& pass : passes_) field_count += pass.ranges.size();
+    return expand_.lists.size() * passes_.size() * field_count;
+  }
 
   // True if one pass reads all edges, and an EdgeFold can evaluate the other passes' conditions
   // during it. Each pass would read the blocks again, and keep its own stored aggregates current. A
@@ -294,6 +307,7 @@ class PassPlanner {
     if (range->comparison == BinaryOperator::kIn && !is_short_list(range->bound.literal))
       return false;
     pass.ranges.push_back(*std::move(range));
+    check_compilation_memory();
     return true;
   }
 
@@ -413,6 +427,10 @@ class PassPlanner {
       }
     }
     resolve_fields(*plan_.catalog, expand_);
+    check_compilation_memory(
+        expand_.lists.size() * passes_.size() *
+        (sizeof(AdjacencyAccess) +
+         (expand_.loads.size() + expand_.ranges.size()) * sizeof(FieldAccess)));
     const std::vector<AdjacencyAccess> lists = std::exchange(expand_.lists, {});
     for (std::size_t pass = 0; pass < passes_.size(); ++pass) {
       for (AdjacencyAccess list : lists) {

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <boost/dynamic_bitset.hpp>
 
+#include "base/compilation_memory.h"
 #include "query/planner/field_resolution.h"
 
 namespace epochgraph {
@@ -285,6 +286,7 @@ class LivenessAnalysis {
     stage.global_slots.resize(kept_live.size());
     SlotSet read_from_here = make_empty_set();
     for (std::size_t index = kept_live.size(); index-- > 0;) {
+      check_compilation_memory();
       read_from_here |= *kept_live[index];
       stage.row_slots[index] = list_slots(*kept_live[index], false);
       // The argument index goes first, for peek_first_value.

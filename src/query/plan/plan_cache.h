@@ -29,12 +29,13 @@ class PlanCache {
  public:
   explicit PlanCache(const QuerySettings& settings);
 
-  // Compiles on a miss; a hit allocates nothing. Fails with kInvalidQuery or kLimitExceeded.
+  // Compiles on a miss; a hit allocates nothing. Fails like compile_plan.
   Result<QueryPlanPtr> get_plan(std::string_view query_text, const CatalogPtr& catalog);
   // Each returns nullptr on a miss.
   QueryPlanPtr find_plan(std::string_view query_text, Epoch catalog_version);
   QueryPlanPtr find_plan(const PlanFingerprint& fingerprint, Epoch catalog_version);
-  // Counts a compilation, and keeps its plan at least until the next one.
+  // Counts a compilation, and keeps its plan at least until the next one. The cache shrinks if
+  // the process is low on memory.
   void record_compilation(const Result<QueryPlanPtr>& compiled);
 
   const QuerySettings& get_settings() const { return settings_; }
@@ -45,7 +46,8 @@ class PlanCache {
   using Position = std::list<QueryPlanPtr>::iterator;
 
   const QueryPlanPtr& mark_used(Position position);
-  void evict_plans();
+  void halve_cache();
+  void evict_plans(std::size_t max_bytes);
 
   QuerySettings settings_;
   std::size_t used_bytes_ = 0;

@@ -1,5 +1,6 @@
 #include "query/plan/plan_compiler.h"
 
+#include "base/compilation_memory.h"
 #include "base/query_isolation.h"
 #include "cypher/binder/binder.h"
 #include "query/execution/execution_context.h"
@@ -11,18 +12,18 @@ namespace {
 // Short texts share a hand-over to the worker.
 constexpr std::size_t kBytesPerTask = 32 << 10;
 
-Compilation describe_result(Result<QueryPlanPtr> plan, std::string_view text,
-                            const QuerySettings& settings) {
-  const bool may_need_newer_schema = !plan && plan.get_error().code == ErrorCode::kInvalidQuery &&
-                                     check_query_syntax(text, settings.get_syntax_limits()).is_ok();
-  return {std::move(plan), may_need_newer_schema};
-}
-
-// A plan outlives its eviction from the cache while its query waits, so the cache's limit does not
-// bound the plans' memory.
-Status check_plan_memory(bool has_memory_grant) {
-  return has_memory_grant ? Status()
-                          : run_isolated([] { require_spare_memory(kMemoryGrantBytes); });
+Compilation compile_text(std::string_view text, const CatalogPtr& catalog,
+                         const QuerySettings& settings, bool has_memory_grant) {
+  Compilation result{compile_plan(text, catalog, settings, has_memory_grant)};
+  if (result.plan || result.plan.get_error().code != ErrorCode::kInvalidQuery) return result;
+  const Status status = run_isolated([&] {
+    const CompilationMemoryScope memory_scope(static_cast<std::size_t>(settings.max_memory_bytes),
+                                              has_memory_grant ? kMemoryGrantBytes : 0);
+    get_or_throw(check_query_syntax(text, settings.get_syntax_limits()));
+  });
+  result.may_need_newer_schema = status.is_ok();
+  if (!status && status.get_error().code == ErrorCode::kThrottled) result.plan = status.get_error();
+  return result;
 }
 
 }  // namespace
@@ -36,9 +37,10 @@ std::size_t compute_max_inline_bytes(const Schema& schema) {
 
 Compilation PlanCompiler::compile_inline(std::string_view text, const CatalogPtr& catalog,
                                          bool has_memory_grant) {
-  if (const Status status = check_plan_memory(has_memory_grant); !status)
-    return {status.get_error()};
-  return describe_result(cache_.get_plan(text, catalog), text, cache_.get_settings());
+  if (QueryPlanPtr cached = cache_.find_plan(text, catalog->version)) return {std::move(cached)};
+  Compilation result = compile_text(text, catalog, cache_.get_settings(), has_memory_grant);
+  cache_.record_compilation(result.plan);
+  return result;
 }
 
 void PlanCompiler::compile_on_worker(std::string_view text, const CatalogPtr& catalog,
@@ -79,10 +81,7 @@ void PlanCompiler::start_jobs(JobQueue& queue) {
       [jobs, settings = cache_.get_settings()] {
         for (const std::unique_ptr<Job>& job : *jobs) {
           if (job->is_expired) continue;
-          const Status status = check_plan_memory(job->has_memory_grant);
-          job->result = describe_result(
-              status ? compile_plan(job->text, job->catalog, settings) : status.get_error(),
-              job->text, settings);
+          job->result = compile_text(job->text, job->catalog, settings, job->has_memory_grant);
         }
       },
       [this, jobs, &queue] {

@@ -35,7 +35,7 @@ class PlanCompiler {
 
   PlanCompiler(EventLoop& loop, PlanCache& cache) : loop_(loop), cache_(cache) {}
 
-  // Unless `has_memory_grant`, a compilation fails with kThrottled without spare memory.
+  // See compile_plan for `has_memory_grant`.
   Compilation compile_inline(std::string_view text, const CatalogPtr& catalog,
                              bool has_memory_grant);
   // `callback` runs in a later task. It gets kDeadlineExceeded if the compilation could not start

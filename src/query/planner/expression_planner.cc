@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "base/compilation_memory.h"
 #include "query/execution/evaluator.h"
 #include "query/planner/clause_planner.h"
 #include "query/planner/query_analysis.h"
@@ -146,6 +147,7 @@ class ExpressionPlanner {
   }
 
   PlanExpression compile_operation(const Expression& expression) {
+    check_compilation_memory();
     switch (expression.kind) {
       case ExpressionKind::kLiteral:
         return make_literal(expression.literal);

@@ -2,7 +2,7 @@
 
 #include <algorithm>
 
-#include <algorithm>
+#include "base/compilation_memory.h"
 
 namespace epochgraph {
 namespace {
@@ -46,6 +46,7 @@ DataLocation get_location(const FieldAccess& node_field) {
 }
 
 void resolve_fields(const Catalog& catalog, LoadNodeOperator& load) {
+  check_compilation_memory(load.labels.size() * load.loads.size() * sizeof(FieldAccess));
   if (!load.labels.empty()) {  // See NodeView::get_property.
     std::ranges::stable_sort(load.loads, {}, [&](const FieldLoad& field) {
       return resolve_node_field(catalog, load.labels[0].label, field).property;
@@ -53,6 +54,7 @@ void resolve_fields(const Catalog& catalog, LoadNodeOperator& load) {
   }
   for (LoadNodeOperator::LabelAccess& access : load.labels) {
     access.location = load.verifies_existence ? DataLocation::kOwner : DataLocation::kNowhere;
+    access.fields.reserve(load.loads.size());
     for (const FieldLoad& field : load.loads) {
       access.fields.push_back(resolve_node_field(catalog, access.label, field));
       access.location = std::max(access.location, get_location(access.fields.back()));
@@ -61,10 +63,14 @@ void resolve_fields(const Catalog& catalog, LoadNodeOperator& load) {
 }
 
 void resolve_fields(const Catalog& catalog, ExpandOperator& expand) {
+  check_compilation_memory(expand.lists.size() * (expand.loads.size() + expand.ranges.size()) *
+                           sizeof(FieldAccess));
   for (AdjacencyAccess& list : expand.lists) {
     const EdgeTypeDefinition& type = catalog.schema.get_edge_type(list.key.edge_type);
     list.load_fields.clear();
     list.range_fields.clear();
+    list.load_fields.reserve(expand.loads.size());
+    list.range_fields.reserve(expand.ranges.size());
     for (const FieldLoad& load : expand.loads) {
       list.load_fields.push_back(resolve_edge_field(type, load));
     }

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "base/compilation_memory.h"
 #include "query/plan/plan_hash.h"
 #include "query/planner/field_resolution.h"
 #include "query/planner/query_analysis.h"
@@ -16,6 +17,7 @@ constexpr std::size_t kMaxOperatorCount = 2048;
 constexpr std::size_t kMaxSlotCount = 8192;
 
 void check_plan_limit(std::size_t count, std::size_t max_count, std::string_view subject) {
+  check_compilation_memory();
   if (count <= max_count) return;
   throw_error(ErrorCode::kLimitExceeded, "the query is too complex: its plan has more than {} {}",
               max_count, subject);

@@ -3,8 +3,10 @@
 #include <algorithm>
 #include <map>
 
+#include "base/compilation_memory.h"
 #include "base/query_isolation.h"
 #include "cypher/binder/binder.h"
+#include "query/execution/execution_context.h"
 #include "query/optimizer/edge_fold_planner.h"
 #include "query/optimizer/guarded_plan.h"
 #include "query/optimizer/liveness.h"
@@ -50,11 +52,13 @@ void plan_node_loading(PlanBuilder& builder) {
 }  // namespace
 
 Result<QueryPlanPtr> compile_plan(std::string_view query_text, const CatalogPtr& catalog,
-                                  const QuerySettings& server_settings) {
+                                  const QuerySettings& server_settings, bool has_memory_grant) {
   const QuerySettings settings = disable_newer_rules(server_settings, catalog->cluster_version);
   const ValueLimitScope limit_scope(settings.get_value_limits());
   const auto plan = std::make_shared<QueryPlan>();
   RETURN_IF_ERROR(run_isolated([&] {
+    const CompilationMemoryScope memory_scope(static_cast<std::size_t>(settings.max_memory_bytes),
+                                              has_memory_grant ? kMemoryGrantBytes : 0);
     std::string_view statement = query_text;
     const GuardLevel guard_level = remove_guard_suffixes(statement);
     plan->query =
@@ -77,6 +81,7 @@ Result<QueryPlanPtr> compile_plan(std::string_view query_text, const CatalogPtr&
         !contains_rule(settings.disabled_rules, PlannerRule::kEdgeTotals)) {
       plan_edge_folds(*plan);
     }
+    check_compilation_memory();
     plan->plan_hash = compute_plan_hash(*plan);
     plan->byte_size = measure_plan_bytes(*plan);
   }));

@@ -42,6 +42,7 @@ PlanFingerprint find_plan_fingerprint(std::string_view request) {
 }
 
 Error make_compilation_decline(const Error& cause) {
+  if (cause.code == ErrorCode::kThrottled) return cause;
   return make_error(ErrorCode::kUnavailable,
                     "a storage server cannot compile a query that the gateway accepted; their "
                     "versions or query settings differ: {}",
