@@ -1,6 +1,6 @@
 # Benchmark runs of version 0.2.0
 
-The runs behind [performance.md](../../docs/performance.md), and those of earlier commits of this version.
+The runs behind [the summary of this version](figures-up-to-0.3.0.md), and those of earlier commits of this version.
 
 ## One machine, before the work on epoch latency
 

@@ -145,7 +145,7 @@ The changes were not timed one by one on that machine; their own entries have si
 
 The tails halved, but the cores fell by only 5 to 8%, although apply became a third cheaper. Restoring the scrub rates of 0.2.1 cost about 0.3 cores, and [a second worker](apply-pipeline.md) costs 2.8.
 
-On the checkout profile at scale 0.5 and 3,000/s, one run of `e5662879` had a p99 of 201 ms, with 16% late and 4.0 ms of CPU each. [Performance](../../docs/performance.md#whole-checkouts) has the two runs after it.
+On the checkout profile at scale 0.5 and 3,000/s, one run of `e5662879` had a p99 of 201 ms, with 16% late and 4.0 ms of CPU each. [Performance](figures-up-to-0.3.0.md#whole-checkouts) has the two runs after it.
 The first attempt gave no figures: `libprotoc-dev` was installed on the developer's machine, but missing from the list of packages.
 
 ## CPU time of a mapping

@@ -1,6 +1,6 @@
 # Running on separate machines
 
-The current figures are in `docs/scaling.md`. This entry records the attempts behind them. All are
+The figures are in `journal/design/figures-up-to-0.3.0.md`. This entry records the attempts behind them. All are
 single runs on virtual machines with a tunnelled network, whose speed varies between runs, so
 differences under about 30% mean little, and even a factor of three can be noise.
 
@@ -158,7 +158,7 @@ last event sent, and no reply had a decreasing epoch or exceeded its staleness b
 
 ## Twelve 8-core machines
 
-The aim was a p99 of 20 ms; `docs/scaling.md` has the result. Trials at scale 0.3 of the standard profile:
+The aim was a p99 of 20 ms; [the summary](figures-up-to-0.3.0.md#twelve-machines-at-peak-load) has the result. Trials at scale 0.3 of the standard profile:
 
 | Trial | p99, ms | Verdict |
 | --- | --- | --- |
