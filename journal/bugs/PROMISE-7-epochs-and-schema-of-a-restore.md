@@ -40,7 +40,7 @@ the commit of a bulk load replaces every replica by a newly built one, and every
 A batch of an earlier catalog can be well-formed under the new one and mean other labels, so the leader refuses it without decoding it.
 Definitions that only the cluster had are lost, which a note reports. Merging them in was rejected: a `PUT` afterwards does that under the usual rules.
 
-The order of ties stays unspecified, so its expected failure is deleted.
+The order of tied nodes with string ids still differs after a restore; `tests/known_bugs/test_tie_order.py` is its expected failure.
 
 **Tests.** `test_restore_replaces_the_schema_of_an_empty_cluster` has the swapped labels with indexes that broke the first
 attempt. `LeaderLoadsTest.ReplacedSchemaRefusesBatchesOfEarlierCatalogs` has the lagging gateway.
