@@ -109,6 +109,12 @@ groups:
         annotations:
           summary: Epoch time differs from the sequencers' clocks, and either may be wrong.
 
+      - alert: EpochgraphCertificateExpiring
+        expr: min by (job, node) (epochgraph_certificate_remaining_seconds) < 30 * 86400
+        labels: {severity: warning}
+        annotations:
+          summary: The certificate of {{ $labels.node }} expires within 30 days, or has expired.
+
       - alert: EpochgraphDiskLow
         expr: min by (job, node) (epochgraph_disk_available_bytes / epochgraph_disk_size_bytes) < 0.15
         for: 5m

@@ -78,6 +78,7 @@ tests:
       - {series: 'epochgraph_query_errors_total{node="n4",code="THROTTLED"}', values: 0x9 50+50x10}
       - {series: 'epochgraph_source_quarantined_messages{node="n4",source="kafka"}', values: 3x9 4x10}
       - {series: 'epochgraph_sequencer_is_time_unconfirmed{node="n1"}', values: 0x9 1x10}
+      - {series: 'epochgraph_certificate_remaining_seconds{node="n4"}', values: 2592600-60x20}
       - {series: 'epochgraph_disk_size_bytes{node="n6"}', values: 100x20}
       - {series: 'epochgraph_disk_available_bytes{node="n6"}', values: 20x9 10x10}
       - {series: 'epochgraph_memory_limit_bytes{node="n6"}', values: 100x20}
@@ -92,5 +93,6 @@ tests:
           - {labels: '{alertname="EpochgraphQueriesFailing"}', value: 1}
           - {labels: '{alertname="EpochgraphQuarantinedMessages",source="kafka"}', value: 1}
           - {labels: '{alertname="EpochgraphTimeUnconfirmed"}', value: 1}
+          - {labels: '{alertname="EpochgraphCertificateExpiring",node="n4"}', value: 1}
           - {labels: '{alertname="EpochgraphDiskLow",node="n6"}', value: 1}
           - {labels: '{alertname="EpochgraphMemoryHigh",node="n6"}', value: 1}

@@ -129,7 +129,8 @@ class LocalCluster(Cluster):
             f"{FIRST_HOST + index} {group}-{index % zone_count}\n" for index in range(host_count)
         ]
         command = [self.program, "config", "generate", "--hosts", "/dev/stdin"]
-        command += ["--out", self.directory, "--replicas", replica_count, *arguments]
+        command += ["--out", self.directory, "--replicas", replica_count]
+        command += ["--set", "shutdown_delay_ms=1000", *arguments]
         run_command(command, input="".join(hosts))
         for path in list((self.directory / "nodes").iterdir()):
             path.rename(self.directory / path.name)

@@ -1,18 +1,25 @@
-# PROMISE-148: documented procedures omit steps, and an expired certificate is not reported
+# PROMISE-148: documented procedures omitted steps, and an expired certificate was not reported
 
-**Found by** a model tester who followed the manual. **Open; no fix was tried.**
+**Found by** a model tester who followed the manual.
 
-**Symptom.** A gateway with an expired certificate left the status healthy. In 0.3.0, six procedures failed:
+**Symptom.** A gateway with an expired certificate left the status healthy. In 0.3.0, six procedures failed.
 
-- A moved sequencer stays `down` until the other servers restart.
-- Checkouts since a backup can be replayed only on a stream, from the scorer's own record.
-- The condition for `import --force` ignores deletes.
-- Signing fails if the new authority is appended to `ca.crt`, after it has overwritten the key.
-- A scorer's token has two lines to delete.
-- The Python scorer ignores `EPOCHGRAPH_CA_FILE` (PROMISE-146).
+**Cause.** No test followed these procedures, and nothing read a certificate's expiry.
 
-**Cause.** No test follows these procedures, and nothing reads a certificate's expiry.
+**Fix.** Each gateway reports the remaining validity of its chain as a metric, which its status report carries too. So any gateway names all expired ones, without a new wire format.
+Only an expired certificate is a problem of the status, because `status --check` gates rolling restarts. An alert gives 30 days' notice.
 
-**Suggested fix.** Correct the pages and test their commands. Report the expiry in a metric and in `problems`.
+| Procedure | Failure | Change |
+| --- | --- | --- |
+| Move a host | The moved sequencer stayed `down`. | The page recommends a replacement, and has the rolling restart for a move with the same id. |
+| Restore | `restore` listed the checkouts' reserved stream as one to resume. | It and the page say to send their events again on another stream. |
+| `import --force` | The stated condition ignored deletes. | The condition excludes them. |
+| Change the authority | Signing failed with an appended authority, after it had overwritten the key. | The page has the commands. Signing writes new files, and renames them on success. |
+| Revoke a token | A scorer's token has two lines. | The page has a command that deletes all lines with its digest. |
+| The Python scorer | It ignored `EPOCHGRAPH_CA_FILE`. | See PROMISE-146. |
 
-**Test.** `test_status_names_an_expired_certificate`, an expected failure. The procedures have none.
+**Not built.** Running servers could adopt a moved server's address. They prefer their file to the log, so that a whole cluster can move; rereading the file would be a feature.
+
+**Cost.** One sample per gateway in each status round. With an expired certificate, `status --check` fails until the last gateway has restarted. The authority's own expiry is not reported, since gateways lack its certificate.
+
+**Test.** `tests/cluster/cli/test_cli_procedures.py` runs the pages' commands. The tests of the status and of `restore` fail with the earlier build; the others test the pages.

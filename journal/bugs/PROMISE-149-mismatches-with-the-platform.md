@@ -1,20 +1,26 @@
-# PROMISE-149: mismatches with Linux, systemd and Kubernetes
+# PROMISE-149: mismatches with Linux, systemd and Kubernetes (partly open)
 
-**Found by** a model review of the design. **Open; no fix was tried.**
+**Found by** a model review of the design, from reading only.
 
-**Symptom.** From reading only; no kubelet, systemd or swap was run.
+**Cause and fix.** Eight assumptions did not hold:
 
-**Cause.** Eight assumptions do not hold:
+| Mismatch | Fix | Test |
+| --- | --- | --- |
+| Swapped pages counted as free memory. | `VmSwap` counts against the host and each cgroup. The unit has `MemorySwapMax=0`. | `CountsSwappedPagesAsUsed` |
+| A failed read of a cgroup file meant no limit or no usage. | Unless a file of `/proc` or a cgroup is missing, its last contents apply. | `KeepsLastContentsOfUnreadableFile` |
+| Only the root's CPU quota was read, and the chart's pods sized their threads for the whole node. | The least quota of all ancestors applies. The chart derives the thread counts from the CPU request. | `AvailableCpuCountFollowsTheLeastQuotaOfAllAncestors`, `test_thread_counts_follow_the_cpu_request` |
+| `deploy` trusted a readiness that stays true while a replica waits for memory. | It runs `status --check` through a forwarded port before each zone. | `test_creation_resumes_and_an_upgrade_restarts_one_zone_at_a_time` |
+| Five zones rendered ten sequencers. | The chart refuses that, and names the value to change. | `test_too_many_sequencers_are_refused_with_the_value_to_change` |
+| The chart's `shutdown_delay_ms` was too short for Bolt routing, and PID 1 discarded an early SIGTERM. | The delay is 11,000. The handlers are installed first, and end a starting node at once. | `test_cli_signals.py` |
+| SIGHUP ended a node without a restart, and a removed or diverged node restarted for ever. | SIGHUP is ignored. Such a node exits with 3, which the unit does not restart. | `test_cli_signals.py` |
+| The authority expired with the certificate that it would renew. | It is valid three times as long. | `test_authority_outlasts_a_renewal_at_the_end_of_the_certificate` |
 
-| Assumption | Suggested fix |
-| --- | --- |
-| Swapped pages count as free memory. | Count `VmSwap`, and set `MemorySwapMax=0`. |
-| A failed read of a cgroup file means no limit or no usage. | Keep the last measurement. |
-| Only the root's CPU quota is read, so `CPUQuota=` is ignored. | Walk the cgroup's path. |
-| `deploy` trusts a readiness that stays true while a replica waits for memory. | Run `status --check`. |
-| Five zones render ten sequencers, above the maximum. | Validate the count. |
-| The chart's `shutdown_delay_ms` is too short for Bolt routing, and PID 1 discards an early SIGTERM. | Raise the delay, and install the handler first. |
-| SIGHUP ends a node without a restart, and a removed node restarts for ever. | Ignore SIGHUP, and set `RestartPreventExitStatus`. |
-| The authority expires with the certificate that it would renew. | Give it a longer validity. |
+No kubelet, systemd or swap was run: the tests use copies of the kernel's files, and a stand-in for `kubectl port-forward`.
 
-**Test.** `test_authority_outlasts_the_certificate_that_it_would_renew`, an expected failure for the last row. The others have none.
+**Rejected.** A default CPU limit in the chart would make the pods of existing values with a higher request invalid.
+
+**Still open.** The disruption budget sees only readiness, so an eviction is allowed while another zone's replica waits for memory, and acknowledgements stop until the pod returns.
+A readiness that fails during that wait would also remove the pod's gateway from the Service. Zones hold equal data, so all would fail together, and a shortage of memory would stop every query.
+No test shows it.
+
+**Cost.** A lock and a copy of each file per memory measurement. `deploy` needs the right to forward ports, and waits for any problem of the status unless `SKIP_STATUS_CHECK=1` is set.

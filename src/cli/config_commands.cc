@@ -20,6 +20,8 @@ namespace {
 constexpr std::size_t kSecretBytes = 32;
 constexpr mode_t kSecretPermissions = 0600;
 constexpr int kCertificateValidityDays = 3650;
+// Above the 10 s for which a Bolt driver keeps a routing table.
+constexpr std::int64_t kShutdownDelayMs = 11'000;
 
 struct GenerateOptions {
   std::string hosts_path;
@@ -105,6 +107,7 @@ void generate_config(const GenerateOptions& options) {
                 hosts.get_error().message);
   ClusterConfig config = get_or_throw(plan_deployment(options.layout, *hosts));
   for (NodeConfig& node : config.nodes) node.listen_host = options.listen_host;
+  config.settings.try_emplace("shutdown_delay_ms", kShutdownDelayMs);
   std::map<std::string, std::string> files = generate_credentials(options, config);
   get_or_throw(validate_new_config(config));
   files["nodes/cluster.toml"] = format_config(config);

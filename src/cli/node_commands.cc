@@ -8,6 +8,7 @@
 
 #include "base/text.h"
 #include "cli/commands.h"
+#include "cli/text_table.h"
 #include "config/data_directory.h"
 #include "io/file_descriptor.h"
 #include "io/socket_address.h"
@@ -15,6 +16,9 @@
 
 namespace epochgraph {
 namespace {
+
+// Of a removed or diverged node. It is the unit's RestartPreventExitStatus.
+constexpr int kPermanentFailureExitStatus = 3;
 
 struct NodeOptions {
   std::string config_path;
@@ -45,17 +49,40 @@ std::atomic<EpollEventLoop*> running_loop = nullptr;
 
 std::atomic<bool> is_interrupted = false;
 
+std::atomic<bool> is_starting = true;
+
 void stop_running_loop(int signal_number) {
+  if (is_starting) std::_Exit(EXIT_SUCCESS);  // There is no work to hand over yet.
   if (signal_number == SIGINT) is_interrupted = true;
   if (EpollEventLoop* loop = running_loop) loop->request_stop();
 }
 
+// The first process of a container discards a signal that has no handler.
+void install_signal_handlers() {
+  std::signal(SIGTERM, stop_running_loop);
+  std::signal(SIGINT, stop_running_loop);
+  std::signal(SIGHUP, SIG_IGN);  // systemd counts an exit by SIGHUP as clean, and does not restart.
+  std::signal(SIGPIPE, SIG_IGN);
+  std::signal(SIGXFSZ, SIG_IGN);  // The write then fails with an error that names the file.
+}
+
+NodeProcess start_process(const ClusterConfig& config, const NodeConfig& node,
+                          const NodeOptions& options) {
+  try {
+    return {config, node, options.config_path, options.data_directory};
+  } catch (const ErrorException& error) {
+    if (!node.is_removed && !std::filesystem::exists(options.data_directory + "/storage/diverged"))
+      throw;
+    print_error(error.what());
+    std::_Exit(kPermanentFailureExitStatus);
+  }
+}
+
 void run_node(const NodeOptions& options) {
+  install_signal_handlers();
   const ClusterConfig config = load_config(options.config_path);
   const NodeConfig& node = select_node(config, options);
   raise_descriptor_limit();
-  std::signal(SIGPIPE, SIG_IGN);
-  std::signal(SIGXFSZ, SIG_IGN);  // The write then fails with an error that names the file.
   const FileDescriptor lock =
       get_or_throw(open_data_directory(options.data_directory, config, node));
   spdlog::info("epochgraph {}: starting node {} ({}) of cluster {} on {}", EPOCHGRAPH_VERSION,
@@ -73,14 +100,13 @@ void run_node(const NodeOptions& options) {
         "`epochgraph init` first");
   }
 
-  NodeProcess process(config, node, options.config_path, options.data_directory);
+  NodeProcess process = start_process(config, node, options);
   if (options.probe_port != 0) {
     const std::string host = get_or_throw(parse_address(node.server.address)).host;
     process.listen_for_probes(node.get_listen_address(format_address({host, options.probe_port})));
   }
   running_loop = &process.get_loop();
-  std::signal(SIGTERM, stop_running_loop);
-  std::signal(SIGINT, stop_running_loop);
+  is_starting = false;
   Status status = process.get_loop().run_until_stopped();
   if (status && !is_interrupted) {
     process.drain_roles();

@@ -1,5 +1,8 @@
 // `restore`: loads a backup into an empty cluster.
+#include <algorithm>
+
 #include "cli/commands.h"
+#include "rpc/request_events.h"
 #include "tools/backup/restore.h"
 
 namespace epochgraph {
@@ -24,6 +27,12 @@ void run_restore(const RestoreArguments& options) {
       manifest.format_summary(),
       std::chrono::duration<double>(std::chrono::steady_clock::now() - start_time).count(), epoch,
       manifest.format_positions(), manifest.format_sources());
+  if (std::ranges::count(manifest.streams, kRequestStream, &BackupStream::stream) > 0) {
+    fmt::print(
+        "The stream {} is reserved for checkouts. Send the events of each checkout with a higher "
+        "acknowledged_seq again, in that order, on a stream of your own.\n",
+        kRequestStream);
+  }
 }
 
 }  // namespace

@@ -13,6 +13,7 @@ namespace {
 
 // Tolerates a client whose clock is behind.
 constexpr long kBackdatingSeconds = 24 * 3600;
+constexpr int kAuthorityValidityFactor = 3;
 
 template <typename T>
 using Owned = std::unique_ptr<T, void (*)(T*)>;
@@ -76,7 +77,7 @@ IssuedCertificates issue_certificates(const std::string& cluster_id,
                    {{NID_basic_constraints, "critical,CA:TRUE,pathlen:0"},
                     {NID_key_usage, "critical,keyCertSign,cRLSign"},
                     {NID_subject_key_identifier, "hash"}},
-                   validity_days);
+                   kAuthorityValidityFactor * validity_days);
   std::string names;
   for (const std::string& host : hosts) {
     names += fmt::format("{}{}:{}", names.empty() ? "" : ",", is_numeric_host(host) ? "IP" : "DNS",

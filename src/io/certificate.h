@@ -14,7 +14,8 @@ struct IssuedCertificates {
   std::string server_key;
 };
 
-// The server certificate is valid for each of `hosts`, which are DNS names or IP addresses.
+// The server certificate is valid for each of `hosts`, which are DNS names or IP addresses, for
+// `validity_days`. The authority is valid three times as long, so that it can sign the renewals.
 IssuedCertificates issue_certificates(const std::string& cluster_id,
                                       const std::vector<std::string>& hosts, int validity_days);
 

@@ -27,11 +27,6 @@ constexpr CgroupFiles kVersion1Files{"/memory.limit_in_bytes", "/memory.usage_in
 constexpr CgroupFiles kVersion2Files{"/memory.max", "/memory.current", "active_file",
                                      "inactive_file"};
 
-std::string read_text(const std::string& path) {
-  Result<std::string> text = read_whole_file(path);
-  return text ? *std::move(text) : "";
-}
-
 std::vector<std::string> split_text(const std::string& text, char separator) {
   return absl::StrSplit(text, separator);
 }
@@ -107,6 +102,15 @@ LinuxMemoryMonitor::LinuxMemoryMonitor(std::string root_directory)
   }
 }
 
+std::string LinuxMemoryMonitor::read_text(const std::string& path) const {
+  const Result<std::string> text = read_whole_file(path);
+  const std::lock_guard lock(mutex_);
+  if (text) return last_texts_[path] = *text;
+  if (text.get_error().code != ErrorCode::kNotFound) return last_texts_[path];
+  last_texts_.erase(path);
+  return "";
+}
+
 MemoryUsage LinuxMemoryMonitor::read_usage() const {
   const MemoryUsage usage = read_limits();
   return try_purge_heap(usage) ? read_limits() : usage;
@@ -115,15 +119,17 @@ MemoryUsage LinuxMemoryMonitor::read_usage() const {
 MemoryUsage LinuxMemoryMonitor::read_limits() const {
   const std::string status = read_text(root_directory_ + "/proc/self/status");
   MemoryUsage usage{.resident_bytes = find_kibibytes(status, "VmRSS:")};
+  const std::uint64_t swapped_bytes = find_kibibytes(status, "VmSwap:");
 
   const std::string host = read_text(root_directory_ + "/proc/meminfo");
   const std::uint64_t host_bytes = find_kibibytes(host, "MemTotal:");
   if (find_number(host, "MemAvailable:")) {
-    usage.limits.push_back(
-        {ResourceKind::kHostMemory, host_bytes, find_kibibytes(host, "MemAvailable:")});
+    const std::uint64_t available_bytes = find_kibibytes(host, "MemAvailable:");
+    usage.limits.push_back({ResourceKind::kHostMemory, host_bytes,
+                            available_bytes - std::min(available_bytes, swapped_bytes)});
   }
   for (const CgroupMount& mount : cgroup_mounts_) {
-    append_cgroup_limits(mount, host_bytes, usage.limits);
+    append_cgroup_limits(mount, host_bytes, swapped_bytes, usage.limits);
   }
 
   const std::string process_limits = read_text(root_directory_ + "/proc/self/limits");
@@ -139,6 +145,7 @@ MemoryUsage LinuxMemoryMonitor::read_limits() const {
 }
 
 void LinuxMemoryMonitor::append_cgroup_limits(const CgroupMount& mount, std::uint64_t host_bytes,
+                                              std::uint64_t swapped_bytes,
                                               std::vector<MemoryLimit>& limits) const {
   std::string directory = mount.directory;
   for (const std::string& line :
@@ -158,10 +165,11 @@ void LinuxMemoryMonitor::append_cgroup_limits(const CgroupMount& mount, std::uin
                  find_number(read_text(directory + "/memory.high")).value_or(UINT64_MAX));
     if (limit_bytes > host_bytes) continue;
     const std::string statistics = read_text(directory + "/memory.stat");
-    limits.push_back(make_limit(ResourceKind::kCgroupMemory, limit_bytes,
-                                find_number(read_text(directory + files.usage)).value_or(0),
-                                find_number(statistics, files.active_file_key).value_or(0) +
-                                    find_number(statistics, files.inactive_file_key).value_or(0)));
+    limits.push_back(
+        make_limit(ResourceKind::kCgroupMemory, limit_bytes,
+                   find_number(read_text(directory + files.usage)).value_or(0) + swapped_bytes,
+                   find_number(statistics, files.active_file_key).value_or(0) +
+                       find_number(statistics, files.inactive_file_key).value_or(0)));
   }
 }
 

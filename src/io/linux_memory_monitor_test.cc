@@ -2,6 +2,8 @@
 
 #include <gmock/gmock.h>
 
+#include <filesystem>
+
 #include "io/posix_file_system.h"
 #include "io/temporary_directory.h"
 
@@ -22,6 +24,13 @@ class LinuxMemoryMonitorTest : public testing::Test {
     const std::string full_path = directory_.get_path("root") + path;
     ASSERT_TRUE(PosixFileSystem().create_directories(get_parent_directory(full_path)));
     ASSERT_TRUE(replace_whole_file(full_path, contents));
+  }
+
+  void write_cgroup_files() const {
+    write_file("/proc/self/mountinfo", "35 24 0:30 / /sys/fs/cgroup rw - cgroup2 none rw\n");
+    write_file("/proc/self/cgroup", "0::/\n");
+    write_file("/sys/fs/cgroup/memory.max", "9000\n");
+    write_file("/sys/fs/cgroup/memory.current", "5000\n");
   }
 
   // Without the host's limit.
@@ -58,6 +67,33 @@ TEST_F(LinuxMemoryMonitorTest, ReadsVersion1LimitOfContainerWithoutCgroupNamespa
   write_file("/sys/fs/cgroup/memory/memory.usage_in_bytes", "5000\n");
   write_file("/sys/fs/cgroup/memory/memory.stat", "inactive_file 1\ntotal_inactive_file 700\n");
   EXPECT_THAT(read_limits(), ElementsAre(FieldsAre(ResourceKind::kCgroupMemory, 9000, 4700)));
+}
+
+TEST_F(LinuxMemoryMonitorTest, CountsSwappedPagesAsUsed) {
+  write_cgroup_files();
+  write_file("/proc/self/status", "VmRSS:\t  10 kB\nVmSwap:\t  2 kB\n");
+  EXPECT_THAT(LinuxMemoryMonitor(directory_.get_path("root")).read_usage().limits,
+              ElementsAre(FieldsAre(ResourceKind::kHostMemory, 1'024'000, 614'400 - 2048),
+                          FieldsAre(ResourceKind::kCgroupMemory, 9000, 4000 - 2048)));
+}
+
+TEST_F(LinuxMemoryMonitorTest, KeepsLastContentsOfUnreadableFile) {
+  write_cgroup_files();
+  const std::string root = directory_.get_path("root");
+  const LinuxMemoryMonitor monitor(root);
+  const auto host_limit = FieldsAre(ResourceKind::kHostMemory, 1'024'000, 614'400);
+  const auto both_limits =
+      ElementsAre(host_limit, FieldsAre(ResourceKind::kCgroupMemory, 9000, 4000));
+  EXPECT_THAT(monitor.read_usage().limits, both_limits);
+  for (const char* path : {"/sys/fs/cgroup/memory.current", "/sys/fs/cgroup/memory.max",
+                           "/proc/self/cgroup", "/proc/meminfo"}) {
+    // Reading a directory fails with EISDIR.
+    std::filesystem::remove(root + path);
+    std::filesystem::create_directory(root + path);
+    EXPECT_THAT(monitor.read_usage().limits, both_limits) << path;
+  }
+  std::filesystem::remove(root + "/sys/fs/cgroup/memory.max");
+  EXPECT_THAT(monitor.read_usage().limits, ElementsAre(host_limit));
 }
 
 TEST_F(LinuxMemoryMonitorTest, ReadsSoftLimitsOfProcess) {

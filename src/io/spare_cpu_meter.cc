@@ -1,6 +1,5 @@
 #include "io/spare_cpu_meter.h"
 
-#include <absl/strings/str_split.h>
 #include <sched.h>
 #include <unistd.h>
 
@@ -49,19 +48,8 @@ Duration read_cgroup_cpu_time(const std::string& directory) {
 
 SpareCpuMeter::SpareCpuMeter(std::string root_directory)
     : root_directory_(std::move(root_directory)) {
-  std::ifstream file(root_directory_ + "/proc/self/cgroup");
-  for (std::string line; std::getline(file, line);) {
-    // ID:CONTROLLERS:PATH, without controllers in version 2.
-    const std::vector<std::string> fields = absl::StrSplit(line, absl::MaxSplits(':', 2));
-    if (fields.size() != 3 || !fields[2].starts_with('/')) continue;
-    if (!fields[1].empty() && ("," + fields[1] + ",").find(",cpu,") == std::string::npos) continue;
-    const std::string mount =
-        root_directory_ + "/sys/fs/cgroup" + (fields[1].empty() ? "" : "/cpu");
-    // A container may see its own cgroup at `mount`, and then lacks the other directories.
-    for (std::string path = fields[2]; path.size() > 1; path.resize(path.rfind('/')))
-      cgroups_.push_back({mount + path});
-    cgroups_.push_back({mount});
-  }
+  for (std::string& directory : list_cpu_cgroups(root_directory_))
+    cgroups_.push_back({std::move(directory)});
 }
 
 double SpareCpuMeter::measure_spare_cpus(MonotonicTime now) {

@@ -4,6 +4,7 @@
 #include <sched.h>
 
 #include "io/temporary_directory.h"
+#include "io/thread_scheduling.h"
 
 namespace epochgraph {
 namespace {
@@ -41,6 +42,15 @@ TEST_F(SpareCpuMeterTest, SubtractsTheUsageFromTheQuotaOfAnAncestor) {
   measure_after(10s, 0);
   write_file("/sys/fs/cgroup/parent/cpu.stat", "usage_usec 6250000\nuser_usec 1\n");
   EXPECT_DOUBLE_EQ(measure_after(11s, 100), 0.25);
+}
+
+TEST_F(SpareCpuMeterTest, AvailableCpuCountFollowsTheLeastQuotaOfAllAncestors) {
+  write_file("/proc/self/cgroup", "0::/system.slice/node.service\n");
+  write_file("/sys/fs/cgroup/system.slice/node.service/cpu.max", "200000 100000\n");
+  EXPECT_EQ(count_available_cpus(directory_.get_path("root")),
+            std::min<std::size_t>(count_available_cpus(directory_.get_path("missing")), 2));
+  write_file("/sys/fs/cgroup/system.slice/cpu.max", "50000 100000\n");
+  EXPECT_EQ(count_available_cpus(directory_.get_path("root")), 1U);
 }
 
 TEST_F(SpareCpuMeterTest, FindsNoSpareCpuUnderAQuotaWithUnknownUsage) {

@@ -1,5 +1,6 @@
 #include "io/thread_scheduling.h"
 
+#include <absl/strings/str_split.h>
 #include <sched.h>
 #include <sys/resource.h>
 #include <sys/syscall.h>
@@ -42,6 +43,23 @@ void request_time_slice(Duration time_slice) { set_scheduling(SCHED_OTHER, time_
 
 void request_batch_scheduling() { set_scheduling(SCHED_BATCH, Duration()); }
 
+std::vector<std::string> list_cpu_cgroups(const std::string& root_directory) {
+  std::vector<std::string> directories;
+  std::ifstream file(root_directory + "/proc/self/cgroup");
+  for (std::string line; std::getline(file, line);) {
+    // ID:CONTROLLERS:PATH, without controllers in version 2.
+    const std::vector<std::string> fields = absl::StrSplit(line, absl::MaxSplits(':', 2));
+    if (fields.size() != 3 || !fields[2].starts_with('/')) continue;
+    if (!fields[1].empty() && ("," + fields[1] + ",").find(",cpu,") == std::string::npos) continue;
+    const std::string mount = root_directory + "/sys/fs/cgroup" + (fields[1].empty() ? "" : "/cpu");
+    // A container may see its own cgroup at `mount`, and then lacks the other directories.
+    for (std::string path = fields[2]; path.size() > 1; path.resize(path.rfind('/')))
+      directories.push_back(mount + path);
+    directories.push_back(mount);
+  }
+  return directories;
+}
+
 std::optional<double> read_cpu_quota(const std::string& directory) {
   std::int64_t quota_us = 0;
   std::int64_t period_us = 0;
@@ -53,14 +71,14 @@ std::optional<double> read_cpu_quota(const std::string& directory) {
   return static_cast<double>(quota_us) / static_cast<double>(period_us);
 }
 
-std::size_t count_available_cpus() {
+std::size_t count_available_cpus(const std::string& root_directory) {
   if (simulated_cpu_count > 0) return simulated_cpu_count;
   cpu_set_t cpu_set{};
   sched_getaffinity(0, sizeof(cpu_set), &cpu_set);
-  const double cpu_count = std::max(CPU_COUNT(&cpu_set), 1);
-  std::optional<double> quota = read_cpu_quota("/sys/fs/cgroup");
-  if (!quota) quota = read_cpu_quota("/sys/fs/cgroup/cpu");
-  return static_cast<std::size_t>(std::clamp(quota.value_or(cpu_count), 1.0, cpu_count));
+  double cpu_count = CPU_COUNT(&cpu_set);
+  for (const std::string& directory : list_cpu_cgroups(root_directory))
+    cpu_count = std::min(cpu_count, read_cpu_quota(directory).value_or(cpu_count));
+  return static_cast<std::size_t>(std::max(cpu_count, 1.0));
 }
 
 Duration get_thread_cpu_time() {

@@ -7,6 +7,7 @@
 #include <cstddef>
 #include <optional>
 #include <string>
+#include <vector>
 
 #include "base/time.h"
 
@@ -19,10 +20,14 @@ void request_time_slice(Duration time_slice);
 // The calling thread gets the default slice, and never preempts another thread when it wakes.
 void request_batch_scheduling();
 
+// The directories of the process's CPU cgroup and of its ancestors. Tests pass a `root_directory`
+// that contains proc and sys.
+std::vector<std::string> list_cpu_cgroups(const std::string& root_directory);
 // The quota of the cgroup at `directory`, in CPUs.
 std::optional<double> read_cpu_quota(const std::string& directory);
-// The CPUs on which the calling thread may run, or its cgroup's CPU quota if that is smaller.
-std::size_t count_available_cpus();
+// The CPUs on which the calling thread may run, or the least CPU quota of its cgroups if that is
+// smaller.
+std::size_t count_available_cpus(const std::string& root_directory = "");
 // Unless 0, replaces that count, so that a simulation does not depend on its machine.
 constinit inline thread_local std::size_t simulated_cpu_count = 0;
 // The CPU time that the calling thread has used.

@@ -7,6 +7,7 @@
 #include <openssl/x509v3.h>
 
 #include <algorithm>
+#include <limits>
 #include <system_error>
 #include <utility>
 
@@ -241,6 +242,24 @@ TlsContextPtr TlsContext::create_with_shared_secret(
   SSL_CTX_set_psk_use_session_callback(tls->context_, offer_shared_key);
   SSL_CTX_set_psk_find_session_callback(tls->context_, find_shared_key);
   return tls;
+}
+
+double TlsContext::compute_remaining_validity_seconds() const {
+  double remaining_seconds = std::numeric_limits<double>::infinity();
+  const auto include_certificate = [&](const X509* certificate) {
+    int day_count = 0;
+    int second_count = 0;
+    if (certificate != nullptr &&
+        ASN1_TIME_diff(&day_count, &second_count, nullptr, X509_get0_notAfter(certificate)) == 1) {
+      remaining_seconds = std::min(remaining_seconds, day_count * 86'400.0 + second_count);
+    }
+  };
+  include_certificate(SSL_CTX_get0_certificate(context_));
+  STACK_OF(X509)* chain = nullptr;
+  SSL_CTX_get0_chain_certs(context_, &chain);
+  for (int index = 0; index < sk_X509_num(chain); ++index)
+    include_certificate(sk_X509_value(chain, index));
+  return remaining_seconds;
 }
 
 std::unique_ptr<TlsSession> TlsContext::create_server_session() const {

@@ -82,6 +82,10 @@ class TlsContext {
   TlsContext(const TlsContext&) = delete;
   TlsContext& operator=(const TlsContext&) = delete;
 
+  // The time, by the wall clock, until a certificate of the server's chain expires. It is negative
+  // afterwards, and infinite without a certificate.
+  double compute_remaining_validity_seconds() const;
+
   std::unique_ptr<TlsSession> create_server_session() const;
   // `host` is the name or IP address that the server's certificate must have.
   std::unique_ptr<TlsSession> create_client_session(const std::string& host) const;

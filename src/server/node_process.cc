@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
+#include <limits>
 #include <thread>
 
 #include "api/http/registry_client.h"
@@ -12,6 +13,7 @@
 #include "io/loop_visit.h"
 #include "io/thread_scheduling.h"
 #include "kafka/client/librdkafka_client.h"
+#include "rpc/certificate_validity.h"
 #include "rpc/uptime_messages.h"
 #include "rpc/version_messages.h"
 #include "server/heap_tuning.h"
@@ -59,6 +61,12 @@ void collect_thread_metrics(const LoopThreadPool& threads, MetricSamples& sample
                      threads.get_wake_up_count());
   writer.add_counter("standby_late_wakeups_total", "Those that were more than 0.5 ms late.",
                      threads.get_late_wake_up_count());
+}
+
+void collect_certificate_metric(const TlsContextPtr& tls, MetricSamples& samples) {
+  MetricWriter(samples).add_gauge(
+      kCertificateValidityMetric, "Time until the gateway's certificate expires; +Inf without one.",
+      tls ? tls->compute_remaining_validity_seconds() : std::numeric_limits<double>::infinity());
 }
 
 }  // namespace
@@ -273,6 +281,7 @@ void NodeProcess::send_report(ServerId receiver, const ServerReportRequest& requ
     if (sequencer_) sequencer_->collect_waiting_work(report->metrics);
     if (storage_) storage_->collect_waiting_work(report->metrics);
   }
+  if (gateway_) collect_certificate_metric(credentials_.get_client_tls(), report->metrics);
   if (!request.include_metrics || workers_.empty())
     return endpoint_.messenger.send_message(receiver, *report);
   visit_on_loops(

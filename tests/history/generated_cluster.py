@@ -13,7 +13,7 @@ class GeneratedCluster(SecurableCluster):
 
     def __enter__(self) -> "GeneratedCluster":
         self.directory.mkdir(parents=True)
-        self.generate_credentials(*self.flags)
+        self.generate_credentials("--set", "shutdown_delay_ms=1000", *self.flags)
         text = (self.directory / "credentials/nodes/cluster.toml").read_text()
         ports = itertools.count(self.base_port)
         text = re.sub(r"127\.0\.0\.\d:\d+", lambda _: f"127.0.0.1:{next(ports)}", text)

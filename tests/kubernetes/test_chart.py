@@ -3,6 +3,7 @@
 import base64
 import json
 import os
+import re
 import shutil
 import ssl
 import subprocess
@@ -23,6 +24,7 @@ from harness.cluster import (
 from harness.events import upsert_node
 from kubernetes.control_plane import ControlPlane, run_control_plane
 from kubernetes.pod_runner import POD_ADDRESSES, PodRunner
+from kubernetes.port_forward import forward_admin_service
 
 ZONES = ["a", "b", "c"]
 VERSION = run_command("--version").stdout.split()[1]
@@ -39,7 +41,7 @@ class Release:
         self.environment = os.environ | {
             "HOME": str(runner.directory),
             "KUBECONFIG": str(plane.kubeconfig_path),
-            "PATH": f"{BINARY.parent}:{os.environ['PATH']}",
+            "PATH": f"{runner.directory}/bin:{BINARY.parent}:{os.environ['PATH']}",
         }
         self.values = {
             "image": {"repository": "epochgraph"},
@@ -135,7 +137,10 @@ def release(plane: ControlPlane, bundle: Optional[Path], tmp_path: Path) -> Iter
     plane.create_object("namespaces", namespace, labels)
     port, port_lock = reserve_port_range()
     with port_lock, PodRunner(plane, namespace, tmp_path, bundle) as runner:
-        yield Release(plane, runner, namespace, port)
+        with forward_admin_service(
+            tmp_path / "bin", lambda: (runner.find_pod("graph-server-a-0").address, port)
+        ):
+            yield Release(plane, runner, namespace, port)
     assert_no_crash_in_logs(tmp_path)
 
 
@@ -172,6 +177,14 @@ def test_creation_resumes_and_an_upgrade_restarts_one_zone_at_a_time(release: Re
     release.assert_deploy_fails("differ from the nodes", sequencer={"countPerZone": 1})
     release.assert_deploy_succeeds()
     assert runner.started_commands == []
+    # A member without a pod is a problem of the status that no pod's readiness shows.
+    member = {"number": 99, "roles": ["storage"], "address": f"127.0.0.9:{release.port}"}
+    client.send_request("PUT", "/v1/nodes/n99", member).get_success_body()
+    wait_until(lambda: client.get_status()["problems"], "problem in the status")
+    release.assert_deploy_fails("Problem: down: n99", timeout_s=5, podAnnotations={"restart": "1"})
+    assert runner.remaining_zone_lists == []
+    client.send_request("POST", "/v1/nodes/n99/drain").get_success_body()
+    wait_until(lambda: client.send_request("DELETE", "/v1/nodes/n99").status == 200, "removal")
     release.assert_deploy_succeeds(podAnnotations={"restart": "1"})
     assert runner.started_commands == 9 * ["node"]
     assert len(runner.remaining_zone_lists) == 9
@@ -207,3 +220,38 @@ def test_member_without_its_disk_is_never_formatted(release: Release) -> None:
     release.run_kubectl("delete", "secret", "graph-config")
     release.assert_deploy_fails("restore that Secret")
     assert release.runner.started_commands.count("init") == 3
+
+
+def render_layout(tmp_path: Path, **values: object) -> subprocess.CompletedProcess:
+    values = {"image": {"repository": "epochgraph"}, "zones": ZONES, **values}
+    (tmp_path / "values.yaml").write_text(json.dumps({**values, "renderCreation": True}))
+    command = ["helm", "template", "graph", REPOSITORY / "packaging/kubernetes/chart"]
+    command += ["--values", tmp_path / "values.yaml", "-s", "templates/creation-layout.yaml"]
+    return subprocess.run(command, capture_output=True, text=True)
+
+
+@pytest.mark.parametrize(
+    "resources, settings, expected_counts",
+    [
+        ({}, {}, {"worker": "6", "compute": "8"}),
+        ({"requests": {"cpu": "2500m"}}, {}, {"worker": "0", "compute": "4"}),
+        ({"requests": {"cpu": 4.5}}, {}, {"worker": "3", "compute": "4"}),
+        ({}, {"worker_threads": 0}, {"worker": "0", "compute": "8"}),
+        ({"limits": {"cpu": 8}}, {}, {}),
+    ],
+)
+def test_thread_counts_follow_the_cpu_request(
+    tmp_path: Path, resources: dict, settings: dict, expected_counts: dict
+) -> None:
+    result = render_layout(
+        tmp_path, server={"resources": resources}, creation={"settings": settings}
+    )
+    assert dict(re.findall(r"--set=(\w+)_threads=(\d+)", result.stdout)) == expected_counts
+    assert int(re.search(r"shutdown_delay_ms=(\d+)", result.stdout)[1]) > 10_000
+
+
+def test_too_many_sequencers_are_refused_with_the_value_to_change(tmp_path: Path) -> None:
+    zones = list("abcde")
+    assert "sequencer.countPerZone" in render_layout(tmp_path, zones=zones).stderr
+    result = render_layout(tmp_path, zones=zones, sequencer={"countPerZone": 1})
+    assert "--sequencers=5" in result.stdout

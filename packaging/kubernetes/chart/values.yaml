@@ -19,11 +19,12 @@ creation:
   # Further names of the gateways, such as a load balancer's.
   certificateHosts: []
   listenHost: 0.0.0.0
+  # Without a CPU limit, worker_threads and compute_threads default to what suits the server's CPU request.
   settings:
-    # Covers the removal of a terminating pod from the Service.
-    shutdown_delay_ms: 5000
+    # Covers the removal of a terminating pod from the Service, and from the Bolt drivers' routing tables.
+    shutdown_delay_ms: 11000
 
-# No two sequencers share a Kubernetes node.
+# No two sequencers share a Kubernetes node. A cluster has at most nine, so five zones need countPerZone: 1.
 sequencer:
   countPerZone: 2
   volumeSize: 50Gi

@@ -7,6 +7,7 @@
 
 #include "gateway/deadline.h"
 #include "gateway/view/restore_state.h"
+#include "rpc/certificate_validity.h"
 #include "rpc/metadata/recovery_record.h"
 #include "rpc/server_descriptor.h"
 #include "rpc/waiting_work.h"
@@ -287,6 +288,22 @@ void list_lagging_nodes(const ClusterView& view, const ClusterStatusReply& statu
                                  timeline.get_closed_epoch(), join_names(std::move(names))));
 }
 
+void list_expired_certificates(const ClusterView& view, const ClusterReports& reports,
+                               std::vector<std::string>& problems) {
+  const auto is_expired = [](const MetricSample& sample) {
+    return sample.name == kCertificateValidityMetric && sample.value < 0;
+  };
+  std::vector<std::string> names;
+  for (const auto& [server, report] : reports.servers) {
+    if (std::ranges::any_of(report.metrics, is_expired))
+      names.push_back(view.get_server_name(server));
+  }
+  if (names.empty()) return;
+  problems.push_back(fmt::format(
+      "expired certificate: {}; replace security.certificate_file, and restart those gateways",
+      join_names(std::move(names))));
+}
+
 }  // namespace
 
 ClusterSummary summarize_cluster(const ClusterFollower& follower, const FreshnessMonitor& freshness,
@@ -315,6 +332,7 @@ ClusterSummary summarize_cluster(const ClusterFollower& follower, const Freshnes
     std::ranges::copy(reports.sequencer_status->clock_problems,
                       std::back_inserter(summary.problems));
   }
+  list_expired_certificates(view, reports, summary.problems);
   return summary;
 }
 

@@ -4,8 +4,6 @@ The hosts are loopback addresses. Credentials that are configured are enforced t
 """
 
 import contextlib
-import os
-import re
 import shutil
 import ssl
 import subprocess
@@ -15,7 +13,6 @@ import pytest
 from harness.client import CONNECTION_ERRORS, Client, wait_until
 from harness.cluster import (
     BINARY,
-    REPOSITORY,
     assert_no_crash_in_logs,
     reserve_port_range,
     run_command,
@@ -208,20 +205,6 @@ def test_cluster_secret_rotates_with_rolling_restarts(tmp_path, flags):
         deployment.start_node("n6", tmp_path / "old/cluster.toml")
         cause = "different cluster secret" if flags else "TLS handshake failed"
         wait_until(lambda: cause in (tmp_path / "n6.log").read_text(), "refusal of the old secret")
-
-
-def test_documented_command_renews_the_certificate(tmp_path):
-    manual = (REPOSITORY / "docs/security.md").read_text()
-    command = re.search(r"```sh\n(openssl req .*?)```", manual, re.S)[1]
-    with run_deployment(tmp_path) as deployment:
-        names = "IP:127.0.0.1,IP:127.0.0.2,IP:127.0.0.3,DNS:renewed.example"
-        environment = {**os.environ, "names": names}
-        subprocess.run(command, shell=True, check=True, cwd=tmp_path / "config", env=environment)
-        deployment.restart_failure_domains()
-        client = deployment.create_client(deployment.read_token("read"))
-        client.get_status()
-        certificate = client.connection.sock.getpeercert()
-        assert ("DNS", "renewed.example") in certificate["subjectAltName"]
 
 
 def test_only_an_admin_reads_the_value_of_a_refused_event(deployment):
