@@ -1,8 +1,10 @@
 #include "base/shared_latch.h"
 
 #include <algorithm>
+#include <memory>
 #include <span>
 #include <thread>
+#include <vector>
 
 #include "base/check.h"
 
@@ -26,23 +28,28 @@ constexpr Duration kWriterSpinTimeout = 300us;
 constexpr Duration kLockRetryInterval = 20us;
 
 std::mutex slot_index_mutex;
-std::array<bool, kMaxReaderThreadCount> is_slot_index_used;
 std::atomic<std::size_t> slot_index_limit = 0;  // Above every index that was ever assigned.
+
+// Guarded by slot_index_mutex. Never destroyed, since a thread may end after the static objects.
+std::vector<bool>& get_used_slot_flags() {
+  static auto* const flags = new std::vector<bool>();
+  return *flags;
+}
 
 // Reserves the lowest unused slot index for the lifetime of a thread.
 class SlotIndexReservation {
  public:
   SlotIndexReservation() {
     const std::lock_guard lock(slot_index_mutex);
-    while (index_ < kMaxReaderThreadCount && is_slot_index_used[index_]) ++index_;
-    GRAPH_CHECK(index_ < kMaxReaderThreadCount, "more than {} threads read under latches",
-                kMaxReaderThreadCount);
-    is_slot_index_used[index_] = true;
+    std::vector<bool>& used_flags = get_used_slot_flags();
+    while (index_ < used_flags.size() && used_flags[index_]) ++index_;
+    if (index_ == used_flags.size()) used_flags.emplace_back();
+    used_flags[index_] = true;
     slot_index_limit = std::max(slot_index_limit.load(), index_ + 1);
   }
   ~SlotIndexReservation() {
     const std::lock_guard lock(slot_index_mutex);
-    is_slot_index_used[index_] = false;
+    get_used_slot_flags()[index_] = false;
   }
   SlotIndexReservation(const SlotIndexReservation&) = delete;
   SlotIndexReservation& operator=(const SlotIndexReservation&) = delete;
@@ -58,6 +65,19 @@ class SlotIndexReservation {
 void latch_internal::assign_slot_index() {
   thread_local const SlotIndexReservation reservation;
   reader_thread.slot_index = reservation.get_index();
+}
+
+SharedLatch::ReaderSlot& SharedLatch::find_or_create_slot(std::size_t index) {
+  latch_internal::ReaderSlotChunk* chunk = &first_chunk_;
+  for (; index >= kReaderSlotsPerChunk; index -= kReaderSlotsPerChunk) {
+    latch_internal::ReaderSlotChunk* next = chunk->next;
+    if (next == nullptr) {
+      auto created = std::make_unique<latch_internal::ReaderSlotChunk>();
+      if (chunk->next.compare_exchange_strong(next, created.get())) next = created.release();
+    }
+    chunk = next;
+  }
+  return chunk->slots[index];
 }
 
 bool SharedLatch::is_refused(LatchWait wait) {
@@ -102,8 +122,7 @@ bool SharedLatch::try_lock() {
 }
 
 bool SharedLatch::try_drain_readers() {
-  const auto has_reader_left = [this] { return blocking_slot_->sequence != blocking_sequence_; };
-  if (blocking_slot_ != nullptr && !has_reader_left()) {
+  if (blocking_slot_ != nullptr && blocking_slot_->sequence == blocking_sequence_) {
     turns_.record_slow_reader(blocking_slot_->priority, std::chrono::steady_clock::now());
     return false;
   }
@@ -111,30 +130,40 @@ bool SharedLatch::try_drain_readers() {
   // Sequential consistency: a reader sees this store, or the loop below sees the reader's.
   const bool was_locked = is_locked_.exchange(true);
   GRAPH_CHECK(!was_locked, "a latch has two writers");
-  for (const ReaderSlot& slot : std::span(slots_).first(slot_index_limit)) {
-    const std::uint64_t sequence = slot.sequence;
-    if (sequence % 2 == 0) continue;
-    blocking_slot_ = &slot;
-    blocking_sequence_ = sequence;
-    // Scans stop entering after the first timeout, so they need no longer one.
-    const ReaderPriority priority = slot.priority.load(std::memory_order_relaxed);
-    const bool is_scan = priority == ReaderPriority::kScan ||
-                         (priority == ReaderPriority::kContinued && turns_.may_refuse_readers());
-    if (spin_until(has_reader_left, is_scan ? kScanDrainTimeout : drain_timeout_)) continue;
-    if (!is_scan) {
-      skipped_admission_count_ = std::min<std::int64_t>(drain_timeout_ / kWaitPerSkippedAdmission,
-                                                        kMaxSkippedAdmissionCount);
-      drain_timeout_ = std::min(2 * drain_timeout_, kMaxDrainTimeout);
+  std::size_t remaining_count = slot_index_limit;
+  for (const auto* chunk = &first_chunk_; chunk != nullptr;
+       chunk = remaining_count > 0 ? chunk->next.load() : nullptr) {
+    const std::size_t slot_count = std::min(remaining_count, kReaderSlotsPerChunk);
+    for (const ReaderSlot& slot : std::span(chunk->slots).first(slot_count)) {
+      const std::uint64_t sequence = slot.sequence;
+      if (sequence % 2 == 1 && !try_drain_slot(slot, sequence)) return false;
     }
-    turns_.record_slow_reader(blocking_slot_->priority, std::chrono::steady_clock::now());
-    unlock();
-    return false;
+    remaining_count -= slot_count;
   }
   if (blocking_slot_ != nullptr)
     turns_.record_lock(std::chrono::steady_clock::now(), drain_timeout_ > 2 * kInitialDrainTimeout);
   blocking_slot_ = nullptr;
   drain_timeout_ = kInitialDrainTimeout;
   return true;
+}
+
+bool SharedLatch::try_drain_slot(const ReaderSlot& slot, std::uint64_t sequence) {
+  blocking_slot_ = &slot;
+  blocking_sequence_ = sequence;
+  // Scans stop entering after the first timeout, so they need no longer one.
+  const ReaderPriority priority = slot.priority.load(std::memory_order_relaxed);
+  const bool is_scan = priority == ReaderPriority::kScan ||
+                       (priority == ReaderPriority::kContinued && turns_.may_refuse_readers());
+  const auto has_reader_left = [&] { return slot.sequence != sequence; };
+  if (spin_until(has_reader_left, is_scan ? kScanDrainTimeout : drain_timeout_)) return true;
+  if (!is_scan) {
+    skipped_admission_count_ = std::min<std::int64_t>(drain_timeout_ / kWaitPerSkippedAdmission,
+                                                      kMaxSkippedAdmissionCount);
+    drain_timeout_ = std::min(2 * drain_timeout_, kMaxDrainTimeout);
+  }
+  turns_.record_slow_reader(slot.priority, std::chrono::steady_clock::now());
+  unlock();
+  return false;
 }
 
 void SharedLatch::lock() {

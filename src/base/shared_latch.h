@@ -25,7 +25,9 @@
 
 namespace epochgraph {
 
-inline constexpr std::size_t kMaxReaderThreadCount = 256;
+// A latch contains the slots of this many threads, and allocates chunks of as many for further
+// ones.
+inline constexpr std::size_t kReaderSlotsPerChunk = 256;
 
 // Of one reader thread.
 struct LatchCounts {
@@ -41,8 +43,17 @@ struct alignas(kCacheLineAlignment) ReaderSlot {
   std::atomic<ReaderPriority> priority = ReaderPriority::kNormal;
 };
 
+struct ReaderSlotChunk {
+  ~ReaderSlotChunk() { delete next.load(); }
+
+  std::array<ReaderSlot, kReaderSlotsPerChunk> slots;
+  std::atomic<ReaderSlotChunk*> next = nullptr;  // Owned. The first reader that needs it sets it.
+};
+
+inline constexpr std::size_t kNoSlotIndex = SIZE_MAX;
+
 struct ReaderThread {
-  std::size_t slot_index = kMaxReaderThreadCount;  // Assigned by the first ReadLatchScope.
+  std::size_t slot_index = kNoSlotIndex;  // Assigned by the first ReadLatchScope.
   std::size_t scope_count = 0;
   ReaderSlot* last_held = nullptr;
   ReaderPriority priority = ReaderPriority::kNormal;
@@ -61,7 +72,7 @@ inline const LatchCounts& get_thread_latch_counts() { return latch_internal::rea
 class ReadLatchScope {
  public:
   ReadLatchScope() : outer_last_held_(latch_internal::reader_thread.last_held) {
-    if (latch_internal::reader_thread.slot_index == kMaxReaderThreadCount) [[unlikely]] {
+    if (latch_internal::reader_thread.slot_index == latch_internal::kNoSlotIndex) [[unlikely]] {
       latch_internal::assign_slot_index();
     }
     ++latch_internal::reader_thread.scope_count;
@@ -165,7 +176,9 @@ class SharedLatch {
   bool acquire_shared(LatchWait wait) {
     using latch_internal::reader_thread;
     if (reader_thread.scope_count == 0) return true;
-    ReaderSlot& slot = slots_[reader_thread.slot_index];
+    const std::size_t index = reader_thread.slot_index;
+    ReaderSlot& slot =
+        index < kReaderSlotsPerChunk ? first_chunk_.slots[index] : find_or_create_slot(index);
     const std::uint64_t sequence = slot.sequence.load(std::memory_order_relaxed);
     if (sequence % 2 == 1) return true;
     if (turns_.may_refuse_readers() && is_refused(wait)) [[unlikely]]
@@ -179,8 +192,11 @@ class SharedLatch {
     reader_thread.last_held = &slot;
     return true;
   }
+  [[gnu::cold]] ReaderSlot& find_or_create_slot(std::size_t index);
   bool is_refused(LatchWait wait);
   bool try_drain_readers();
+  // Returns false, and unlocks, if the reader of `slot` does not leave within the timeout.
+  bool try_drain_slot(const ReaderSlot& slot, std::uint64_t sequence);
   // Returns true if `slot` holds the latch.
   bool wait_for_writer(ReaderSlot& slot, LatchWait wait);
 
@@ -195,7 +211,7 @@ class SharedLatch {
   std::uint64_t blocking_sequence_ = 0;
   std::mutex sleep_mutex_;
   std::condition_variable unlocked_;
-  std::array<ReaderSlot, kMaxReaderThreadCount> slots_;
+  latch_internal::ReaderSlotChunk first_chunk_;
 };
 
 }  // namespace epochgraph

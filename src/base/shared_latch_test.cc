@@ -3,6 +3,7 @@
 #include <gtest/gtest.h>
 
 #include <future>
+#include <latch>
 #include <thread>
 #include <vector>
 
@@ -31,6 +32,31 @@ TEST(SharedLatchTest, IsHeldUntilTheScopeOfItsFirstAcquisitionEnds) {
     EXPECT_FALSE(try_write_on_other_thread(outer_latch));
   }
   EXPECT_TRUE(try_write_on_other_thread(outer_latch));
+}
+
+TEST(SharedLatchTest, ExcludesTheWriterForReadersBeyondTheFirstChunkOfSlots) {
+  constexpr std::ptrdiff_t kIdleThreadCount = 2 * kReaderSlotsPerChunk;
+  std::latch assigned_slots(kIdleThreadCount);
+  std::latch test_end(1);
+  std::vector<std::jthread> idle_threads;
+  idle_threads.reserve(kIdleThreadCount);
+  for (std::ptrdiff_t index = 0; index < kIdleThreadCount; ++index) {
+    idle_threads.emplace_back([&] {
+      const ReadLatchScope scope;
+      assigned_slots.count_down();
+      test_end.wait();
+    });
+  }
+  assigned_slots.wait();
+  SharedLatch latch;
+  EXPECT_TRUE(try_write_on_other_thread(latch));
+  std::jthread([&] {
+    const ReadLatchScope scope;
+    latch.hold_shared();
+    EXPECT_FALSE(try_write_on_other_thread(latch));
+  }).join();
+  EXPECT_TRUE(try_write_on_other_thread(latch));
+  test_end.count_down();
 }
 
 TEST(SharedLatchTest, AdmitsReadersWhileTheWriterWaitsForASlowReader) {

@@ -82,14 +82,5 @@ TEST(ThreadCountsTest, ServersOfAHostShareItsCpus) {
   EXPECT_EQ(count_workers({{"127.0.0.1"}, {"127.0.0.2"}, {"127.0.0.3"}}, 32), 7);
 }
 
-// An expected failure: CRASH-101. The first thread without a reader slot aborts the process.
-TEST(ThreadCountsTest, EveryThreadOfALargeHostHasAReaderSlot) {
-  const std::vector<HostDescriptor> hosts{{"a"}, {"b"}, {"c"}};
-  const ClusterConfig config = get_or_throw(plan_deployment({}, hosts));
-  const ThreadCounts counts = choose_thread_counts(config, config.nodes.back(), {}, 384);
-  const std::size_t thread_count = counts.worker_count + counts.compute_count;
-  EXPECT_NONFATAL_FAILURE(EXPECT_LT(thread_count, kMaxReaderThreadCount), "thread_count");
-}
-
 }  // namespace
 }  // namespace epochgraph

@@ -62,6 +62,8 @@ class SharedReplicas {
  private:
   friend class ReplicaView;
 
+  static constexpr std::size_t kMaxReaderCount = 256;  // Each event loop has one reader.
+
   struct alignas(kCacheLineAlignment) ReaderState {
     std::atomic<Epoch> min_pinned_epoch = kNoPin;
     std::atomic<bool> awaits_progress = false;
@@ -82,7 +84,7 @@ class SharedReplicas {
   std::atomic<Epoch> closed_epoch_;
   std::atomic<Epoch> horizon_;
   std::atomic<std::size_t> reader_limit_ = 0;  // Above the index of every used state.
-  std::array<ReaderState, kMaxReaderThreadCount> readers_;
+  std::array<ReaderState, kMaxReaderCount> readers_;
 };
 
 }  // namespace epochgraph::storage

@@ -14,8 +14,8 @@ inline constexpr Duration kInteractiveLoadTimeout = 100ms;
 
 class ScanThreadLimit {
  public:
-  // The threads of a reader's pool keep their slots in the latches, of which there are only
-  // kMaxReaderThreadCount. That leaves room for readers that pass this test at the same time.
+  // The threads of a reader's pool keep their slots in the latches, and each write of a latch
+  // visits all slots.
   bool can_add_reader() const { return reader_count_ < kMaxReaderCount; }
   // Before a reader's first task.
   void add_reader() { ++reader_count_; }
