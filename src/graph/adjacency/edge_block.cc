@@ -219,6 +219,21 @@ EdgeBlock* EdgeBlock::create_block(const RowBuffer& rows, std::size_t begin, std
   return block;
 }
 
+bool EdgeBlock::has_stale_base(std::size_t row_count) const {
+  bool is_stale = false;
+  visit_descriptors([&](std::size_t column, const Column descriptor) {
+    if (is_stale || descriptor.get_base() == 0) return;
+    CellRange range;
+    visit_values(column, row_count,
+                 [&](std::size_t, std::int64_t value) { range.include_range({value, value}); });
+    Column expected = Column::make_column(range, /*has_nulls=*/false);
+    expected.width = descriptor.width;
+    if (!range.is_empty() && expected.width > 0) expected.lower_base(range.max);
+    is_stale = expected.get_base() != descriptor.get_base();
+  });
+  return is_stale;
+}
+
 std::uint64_t EdgeBlock::compute_checksum() const {
   return compute_memory_checksum(
       {reinterpret_cast<const char*>(this) + kContentOffset, get_size() - kContentOffset});

@@ -143,6 +143,9 @@ class EdgeBlock {
   // block is well formed, not empty, in key order, and without insert epochs.
   void write_block(std::size_t row_count, ByteWriter& writer) const;
   static EdgeBlock* read_block(ByteReader& reader, Arena& arena);
+  // False if each column's base follows from its width and the first `row_count` rows. Another base
+  // may reveal a value that was erased or overwritten.
+  bool has_stale_base(std::size_t row_count) const;
 
   std::size_t get_row_count() const { return row_count_; }
   std::size_t get_column_count() const { return column_count_; }

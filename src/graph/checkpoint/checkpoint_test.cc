@@ -43,6 +43,54 @@ Result<std::unique_ptr<Partition>> load_with_short_runs(const std::vector<std::s
   return loader.finish_loading();
 }
 
+bool contains_bits(std::string_view bytes, std::uint32_t value) {
+  std::uint64_t window = 0;
+  for (const unsigned char byte : bytes) {
+    window = window >> 8 | std::uint64_t{byte} << 32;
+    for (int shift = 1; shift <= 8; ++shift) {
+      if (static_cast<std::uint32_t>(window >> shift) == value) return true;
+    }
+  }
+  return false;
+}
+
+TEST(CheckpointTest, RemovedValueDoesNotRemainAsTheBaseOfABlock) {
+  constexpr std::uint32_t kId = 1'798'147'859;
+  constexpr std::uint32_t kPhone = 1'283'333'525;
+  Partition partition(PartitionId(), std::make_shared<const Catalog>(make_catalog(
+                                         R"({"nodes": {"A": {"id": "int"}},
+          "edges": {"E": {"endpoints": [["A", "A"]], "props": {"phone": "int"}}}})",
+                                         1)));
+  const auto encode_edge = [](std::int64_t from_id, std::int64_t to_id, std::int64_t phone) {
+    Record record{Operation::kUpsertEdge,
+                  {LabelId(), Scalar::make_int(from_id)},
+                  {LabelId(), Scalar::make_int(to_id)}};
+    record.properties.push_back({PropertyId(), Scalar::make_int(phone)});
+    std::string records;
+    append_record(record, records);
+    return records;
+  };
+  const auto apply_and_write = [&](const std::string& records) {
+    const Epoch epoch(partition.get_applied_epoch().value + 1);
+    partition.apply_epoch(epoch, 0, nullptr, records);
+    partition.advance_horizon(epoch);
+    finish_maintenance(partition);
+    std::string bytes;
+    for (const std::string& chunk : write_small_chunks(partition)) bytes += chunk;
+    return bytes;
+  };
+  // Each pair of values fills a field of 8 bits, so the base is exactly the smaller one.
+  std::string bytes = apply_and_write(encode_edge(1, kId, 0) + encode_edge(1, kId + 255, 0) +
+                                      encode_edge(2, 3, kPhone) + encode_edge(2, 4, kPhone + 255));
+  ASSERT_TRUE(contains_bits(bytes, kId) && contains_bits(bytes, kPhone));
+  std::string records = encode_edge(2, 3, kPhone + 200);
+  append_record({Operation::kDeleteNode, {LabelId(), Scalar::make_int(kId)}}, records);
+  bytes = apply_and_write(records);
+  EXPECT_FALSE(contains_bits(bytes, kId));
+  EXPECT_FALSE(contains_bits(bytes, kPhone));
+  EXPECT_TRUE(load_in_parallel(write_small_chunks(partition)));
+}
+
 // One replica restarts every few epochs, and must stay equal to one that never does.
 TEST(CheckpointTest, ParallelLoadYieldsEquivalentPartition) {
   for (std::uint64_t seed = 0; seed < 6; ++seed) {

@@ -225,6 +225,13 @@ class CheckpointWriter::Implementation {
       std::size_t row_count = scanner.find_end_index(block);
       if (row_count > 0 && is_defect_injected(Defect::kOmitCheckpointEdge)) --row_count;
       if (row_count == 0) return true;
+      if (block.has_stale_base(row_count)) {
+        rows_.reset_rows(block.get_column_count());
+        block.append_rows_to(rows_);
+        charge_work(budget, static_cast<WorkBudget>(row_count * block.get_column_count()) / 8);
+        write_rows(list, row_count, budget);
+        return true;
+      }
       begin_block(list);
       code_writer_.collect_codes(list.edge_type, block, row_count, budget);
       block.write_block(row_count, writer_);
@@ -233,12 +240,13 @@ class CheckpointWriter::Implementation {
     rows_.reset_rows(column_count, layout.time_column);
     const bool is_done =
         scanner.scan_block(block, found.end_key, position_->key, budget, [&](const EdgeView& edge) {
-          if (rows_.get_row_count() == kMaxBlockRowCount) write_rows(list, budget);
+          if (rows_.get_row_count() == kMaxBlockRowCount)
+            write_rows(list, kMaxBlockRowCount, budget);
           add_row(edge.get_row());
           charge_work(budget, static_cast<WorkBudget>(column_count));
           return texts_.get_size() < kMaxBlockTextBytes;
         });
-    if (rows_.get_row_count() > 0) write_rows(list, budget);
+    if (rows_.get_row_count() > 0) write_rows(list, rows_.get_row_count(), budget);
     return is_done;
   }
 
@@ -255,8 +263,9 @@ class CheckpointWriter::Implementation {
     }
   }
 
-  void write_rows(const AdjacencyKey& list, WorkBudget& budget) {
-    EdgeBlock* block = EdgeBlock::create_block(rows_, 0, rows_.get_row_count(), scratch_arena_);
+  // Writes the first `row_count` rows of `rows_`, and removes all.
+  void write_rows(const AdjacencyKey& list, std::size_t row_count, WorkBudget& budget) {
+    EdgeBlock* block = EdgeBlock::create_block(rows_, 0, row_count, scratch_arena_);
     begin_block(list);
     code_writer_.collect_codes(list.edge_type, *block, block->get_row_count(), budget);
     block->write_block(block->get_row_count(), writer_);
