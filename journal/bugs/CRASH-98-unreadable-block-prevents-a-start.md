@@ -1,12 +1,16 @@
 # CRASH-98: one unreadable block prevents every start
 
-**Found by** a model tester of durability. **Open; no fix was tried.**
+**Found by** a model tester of durability.
 
 **Symptom.** With `EIO` at one offset of a checkpoint, a WAL segment or a sequencer's log, each start ended with `Input/output error`, although the node had healthy
 peers. Overwritten bytes at that offset were repaired.
 
 **Cause.** `read_at` returns `kIoError`, and recovery tolerates only `kDataLoss`.
 
-**Suggested fix.** Return `kDataLoss` for `EIO`, `EBADMSG` and `EUCLEAN` from a read, after one retry.
+**Fix.** `read_at` repeats a read that fails with `EIO`, `EBADMSG` or `EUCLEAN` three times, 100 ms apart, and then returns `kDataLoss`. So every reader applies its rules
+for a wrong checksum, and a node without peers still stops with its data unchanged. The log's end file and the headers of a run file, whose readers tolerate a wrong
+checksum without an error, do the same for an unreadable block.
 
-**Test.** `test_node_with_peers_repairs_an_unreadable_wal`, an expected failure.
+**Cost.** A device that fails reads for over 300 ms during a start, but accepts the removal of files, now causes a copy from the peers.
+
+**Test.** `test_node_with_peers_repairs_an_unreadable_log` fails without the fix, for a WAL and for a sequencer's log. The tester's script also covers a checkpoint.

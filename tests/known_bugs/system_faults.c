@@ -1,6 +1,5 @@
 // A library for LD_PRELOAD. Each environment variable injects one fault:
 //   SYNC_DELAY_MS         precedes each fdatasync.
-//   UNREADABLE_PATH       names a file whose reads fail with EIO, until it is replaced.
 //   RESOLVER_BLOCK_PATH   names a file. getaddrinfo of "localhost" waits while it exists, and
 //                         appends a byte to it first.
 #define _GNU_SOURCE
@@ -14,28 +13,10 @@
 #include <sys/syscall.h>
 #include <unistd.h>
 
-static struct stat unreadable_status;
-
-__attribute__((constructor)) static void find_unreadable_file(void) {
-  const char* path = getenv("UNREADABLE_PATH");
-  // The open descriptor prevents the reuse of the inode number.
-  if (path) fstat(open(path, O_RDONLY | O_CLOEXEC), &unreadable_status);
-}
-
 int fdatasync(int descriptor) {
   const char* delay_ms = getenv("SYNC_DELAY_MS");
   if (delay_ms) usleep(1000 * atoi(delay_ms));
   return (int)syscall(SYS_fdatasync, descriptor);
-}
-
-ssize_t pread(int descriptor, void* bytes, size_t size, off_t offset) {
-  struct stat status;
-  if (fstat(descriptor, &status) == 0 && status.st_ino == unreadable_status.st_ino &&
-      status.st_dev == unreadable_status.st_dev) {
-    errno = EIO;
-    return -1;
-  }
-  return syscall(SYS_pread64, descriptor, bytes, size, offset);
 }
 
 int getaddrinfo(const char* host, const char* service, const struct addrinfo* hints,

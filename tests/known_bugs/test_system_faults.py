@@ -9,7 +9,7 @@ from typing import Callable
 import pytest
 
 from harness.client import wait_until
-from harness.cluster import Cluster, is_process_running, select_node
+from harness.cluster import Cluster
 from harness.events import upsert_node
 from harness.markers import BugIsPresent, expect_bug
 from harness.memory_limits import restart_with_prefix
@@ -56,33 +56,6 @@ def test_writes_resume_after_a_crash_during_a_rejoin(
     if reply.status in (503, 504):
         raise BugIsPresent(reply.body)
     reply.get_success_body()
-
-
-@expect_bug("CRASH-98")
-def test_node_with_peers_repairs_an_unreadable_wal(
-    start_small_cluster, restart_with_faults
-) -> None:
-    cluster = start_small_cluster(replicas=3, storage_nodes=3)
-    client = cluster.create_client()
-    client.put_schema(SCHEMA)
-    cluster.wait_until_healthy()
-    node_id = select_node(cluster, "storage")
-    data_directory = Path(cluster.get_node(node_id)["data_dir"])
-    client.append_events([upsert_node(("Card", 1), note="stored value")])
-
-    def find_segment() -> Path | None:
-        paths = data_directory.glob("storage/wal/*.wal")
-        return next((path for path in paths if b"stored value" in path.read_bytes()), None)
-
-    restart_with_faults(cluster, node_id, UNREADABLE_PATH=wait_until(find_segment, "WAL segment"))
-    pid = cluster.get_node(node_id)["pid"]
-    log_path = cluster.directory / f"logs/{node_id}.log"
-    wait_until(lambda: "Input/output error" in log_path.read_text(), "failed read")
-    deadline = time.monotonic() + 15
-    wait_until(lambda: not is_process_running(pid) or time.monotonic() > deadline, "exit")
-    if not is_process_running(pid):
-        raise BugIsPresent(log_path.read_text()[-500:])
-    cluster.wait_until_healthy()
 
 
 @expect_bug("CRASH-97")

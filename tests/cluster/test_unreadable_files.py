@@ -1,0 +1,59 @@
+"""A file whose reads fail with EIO is repaired like one with a wrong checksum."""
+
+import os
+import signal
+import subprocess
+from pathlib import Path
+
+import pytest
+
+from harness.client import wait_until
+from harness.cluster import is_process_running
+from harness.events import upsert_node
+from harness.memory_limits import restart_with_prefix
+
+SCHEMA = {"nodes": {"Card": {"id": "int", "props": {"note": "string"}}}}
+
+
+@pytest.mark.parametrize(
+    "role, pattern, repair_message",
+    [
+        ("storage", "storage/wal/*.wal", "recovering from the sequencers and peers"),
+        ("sequencer", "sequencer/**/*.wal", "copying the log from the other sequencers"),
+    ],
+)
+def test_node_with_peers_repairs_an_unreadable_log(
+    start_cluster, tmp_path: Path, role: str, pattern: str, repair_message: str
+) -> None:
+    library_path = tmp_path / "unreadable_file.so"
+    source_path = Path(__file__).with_name("unreadable_file.c")
+    subprocess.run(["cc", "-shared", "-fPIC", "-o", library_path, source_path], check=True)
+    cluster = start_cluster(partitions=1, replicas=3, storage_nodes=3, sequencers=3, gateways=1)
+    client = cluster.create_client()
+    client.put_schema(SCHEMA)
+    cluster.wait_until_healthy()
+    client.append_events([upsert_node(("Card", 1), note="stored value")])
+    node = cluster.get_nodes(role)[0]
+
+    def find_segment() -> Path | None:
+        paths = Path(node["data_dir"]).glob(pattern)
+        return next((path for path in paths if b"stored value" in path.read_bytes()), None)
+
+    segment_path = wait_until(find_segment, "segment with the value")
+    cluster.signal_nodes([node["id"]], signal.SIGKILL)
+    variables = [
+        f"LD_PRELOAD={library_path}",
+        f"UNREADABLE_PATH={segment_path}",
+        f"ASAN_OPTIONS={os.environ.get('ASAN_OPTIONS', '')}:verify_asan_link_order=0",
+    ]
+    restart_with_prefix(cluster, node["id"], ["env", *variables])
+    pid = cluster.get_node(node["id"])["pid"]
+    log_path = cluster.directory / f"logs/{node['id']}.log"
+    wait_until(
+        lambda: f"Input/output error; {repair_message}" in log_path.read_text()
+        or not is_process_running(pid),
+        "repair or exit",
+    )
+    assert is_process_running(pid), log_path.read_text()[-500:]
+    cluster.wait_until_healthy()
+    assert cluster.create_client().fetch_rows("MATCH (c:Card) RETURN c.note") == [["stored value"]]
