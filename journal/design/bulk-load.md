@@ -58,8 +58,8 @@ peer although it had all runs. The empty replica now stays until it is replaced.
 - Hubs are loaded unsplit, and are detected through later updates.
 - Runs are repaired only after the seal. If two replicas lose their disks before it, the commit fails with `SEQUENCE_CONFLICT`, and
   the load must be aborted or its runs sent again.
-- A replica uses its runs only if the log still reaches back to its position. If it does not, and the only replica with a
-  checkpoint loses its disk, the cluster must be created again.
+- A replica uses its runs only if the log still reaches back to its position, which the sequencers ensure for
+  100,000 epochs after the seal ([R26](../bugs/R26-load-stranded-by-a-trimmed-log.md)).
 - The machines showed staleness spikes of 100 to 800 ms for 50 s after the load. The last checkpoints and the removal of the run
   files fall in that time; the cause was not isolated.
 

@@ -2,6 +2,7 @@
 #include <gmock/gmock.h>
 
 #include "rpc/stream_state_messages.h"
+#include "rpc/transfer_messages.h"
 #include "tests/simulation/bulk_loader.h"
 #include "tests/simulation/fault_injector.h"
 #include "tests/simulation/gateway_apis.h"
@@ -305,6 +306,34 @@ TEST_P(BulkLoadTest, ServerThatCannotBuildKeepsItsRunsUntilItIsDrained) {
   }
   EXPECT_FALSE(has_run_files(servers_[0]));
   simulator_.get_server(servers_[0]).memory.limit_bytes.reset();
+  expect_loaded_graph();
+}
+
+// Of the three servers, the first has no runs, the second loses the log after its build, and the
+// third loses its disk with the only checkpoints.
+TEST_P(BulkLoadTest, FinishesAfterTheLossOfItsOnlyCheckpoints) {
+  bool delays_commit = true;
+  bool delays_copies = false;
+  start_load([&](ServerId receiver, MessageType type, std::string_view) {
+    if (receiver == servers_[0] && (type == RunDelivery::kType || type == RunRepairReply::kType))
+      return true;
+    if (type == LoadReport::kType) return delays_commit;
+    return delays_copies && (type == TransferBatch::kType ||
+                             (receiver == servers_[1] && type == EpochDelivery::kType));
+  });
+  wait_until([this] { return get_load().is_sealed(); });
+  simulator_.scheduler.run_for(1s);
+  delays_copies = true;
+  simulator_.scheduler.run_for(17s);
+  delays_commit = false;
+  wait_until([this] { return get_load().is_committed(); });
+  simulator_.get_server(servers_[1]).cut_power();
+  simulator_.scheduler.run_for(60s);
+  ASSERT_FALSE(has_run_files(servers_[2]));
+  simulator_.get_server(servers_[2]).cut_power();
+  simulator_.get_server(servers_[2]).disk.restore_image({});
+  delays_copies = false;
+  for (const ServerId server : {servers_[1], servers_[2]}) cluster_.restart_server(server);
   expect_loaded_graph();
 }
 
