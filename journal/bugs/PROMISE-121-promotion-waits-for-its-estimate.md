@@ -1,4 +1,4 @@
-# PROMISE-121: a promotion waits for a page that would fit (open)
+# PROMISE-121: a promotion waits for a page that would fit
 
 **Found by.** A model tester of the fix of CRASH-73, which caused it.
 
@@ -7,7 +7,9 @@ The indexes stay partition-local, so answers are correct but slower.
 
 **Cause.** The charge is an upper estimate, and assumes that the nodes of a host share a file system. Here it is 270 times the value's size, of which 60 are needed.
 
-**Open.** The fix of CRASH-77 removed the case of a page that fits its estimate only once. The reports now have the file system's identity (CRASH-76), but the charge does not use it.
-The charge stays, because without it a promotion can stop all ingestion.
+**Fix.** The fix of CRASH-77 removed the case of a page that fits its estimate only once. From cluster version 5 on, the leader also tells each storage node the amplification of its own
+file system, which leaves out the servers of its host that report another one. A server without a report still counts. The charge itself stays, because without it a promotion can stop all ingestion.
 
-**Test.** `test_long_value_that_fits_is_promoted` in `tests/known_bugs/test_index_disk_charge.py` is the expected failure.
+**Cost.** Nodes of one host with separate disks admit larger requests near their reserve, as nodes on separate hosts do.
+
+**Test.** `test_long_value_that_fits_is_promoted` fails without the fix.

@@ -27,12 +27,13 @@ Headroom limit_log_bytes(Headroom headroom, std::uint64_t min_free_bytes,
 
 }  // namespace
 
-LogAmplification estimate_amplification(const Topology& topology, ServerId server) {
+LogAmplification estimate_amplification(const Topology& topology, ServerId server,
+                                        absl::FunctionRef<bool(ServerId)> is_excluded) {
   const ServerDescriptor* self = topology.find_server(server);
   std::set<ServerId> host_servers;
   std::uint64_t host_sequencer_count = 0;
   for (const ServerDescriptor& other : topology.servers) {
-    if (self == nullptr || get_host(other) != get_host(*self)) continue;
+    if (self == nullptr || get_host(other) != get_host(*self) || is_excluded(other.id)) continue;
     host_servers.insert(other.id);
     host_sequencer_count += other.is_sequencer ? 1 : 0;
   }

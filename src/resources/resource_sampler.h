@@ -3,6 +3,7 @@
 #pragma once
 
 #include <absl/functional/any_invocable.h>
+#include <absl/functional/function_ref.h>
 
 #include <optional>
 #include <string>
@@ -31,7 +32,10 @@ struct LogAmplification {
   std::uint64_t disk = 1;
 };
 
-LogAmplification estimate_amplification(const Topology& topology, ServerId server);
+// The servers for which `is_excluded` holds do not count as part of the host.
+LogAmplification estimate_amplification(
+    const Topology& topology, ServerId server,
+    absl::FunctionRef<bool(ServerId)> is_excluded = [](ServerId) { return false; });
 // Over all servers of one host.
 std::uint64_t count_max_host_replicas(const Topology& topology);
 // Of the tightest limit.

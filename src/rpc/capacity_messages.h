@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "base/ids.h"
+#include "base/trailing_field.h"
 #include "resources/resource_headroom.h"
 #include "rpc/message_types.h"
 
@@ -34,6 +35,9 @@ struct NeighborClaims {
   static constexpr MessageType kType = MessageType::kNeighborClaims;
   std::uint64_t claimed_bytes = 0;  // Of the other servers on the file system.
   std::uint32_t storage_count = 0;  // Of those servers, the ones that have replicas.
+  // From cluster version 5 on: LogAmplification::disk without the servers of the host that report
+  // another file system.
+  TrailingField<std::uint64_t> disk_amplification;
 };
 
 }  // namespace epochgraph

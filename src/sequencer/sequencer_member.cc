@@ -136,9 +136,14 @@ void SequencerMember::register_storage_handlers() {
   register_handler<CapacityReport>([this](ServerId server, CapacityReport& report) {
     CapacityTable& capacities = progress_.get_capacities();
     if (raft_.is_leader() && !report.is_sequencer && report.file_system_id != 0) {
-      context_.messenger.send_message(
-          server, capacities.sum_neighbor_claims(history_.get_catalog().topology, server,
-                                                 report.file_system_id));
+      const Catalog& catalog = history_.get_catalog();
+      NeighborClaims claims =
+          capacities.sum_neighbor_claims(catalog.topology, server, report.file_system_id);
+      if (catalog.cluster_version >= kFifthClusterVersion) {
+        claims.disk_amplification.value =
+            capacities.estimate_disk_amplification(catalog.topology, server, report.file_system_id);
+      }
+      context_.messenger.send_message(server, claims);
     }
     capacities.record_report(server, std::move(report));
   });

@@ -14,6 +14,7 @@ CapacityReporter::CapacityReporter(StorageContext& context, const HostingCatalog
       [this](ServerId, const NeighborClaims& claims) {
         context_.disk.set_neighbor_bytes(claims.claimed_bytes);
         neighbor_count_ = claims.storage_count;
+        disk_amplification_ = claims.disk_amplification.value;
         record_recent_claim();
       });
 }
@@ -48,7 +49,8 @@ void CapacityReporter::send_report(const ResourceHeadroom& headroom, bool is_loa
 Headroom CapacityReporter::compute_disk_headroom() const {
   // The neighbors may have addresses of other hosts, as containers do.
   const std::uint64_t amplification =
-      std::max(hosting_.get_amplification().disk, kMinAmplification * (neighbor_count_ + 1));
+      std::max(disk_amplification_.value_or(hosting_.get_amplification().disk),
+               kMinAmplification * (neighbor_count_ + 1));
   Headroom headroom = context_.disk.compute_headroom(amplification);
   // Their claims are a few measurements old, and grow like this server's. Those of servers
   // that have just started on this host are still unknown.

@@ -31,7 +31,8 @@ class CapacityReporter {
   DiskReservation claim_;
   // The claim at the arrival of each of the last NeighborClaims, the newest first.
   std::array<std::uint64_t, 4> recent_claim_bytes_{};
-  std::uint32_t neighbor_count_ = 0;  // NeighborClaims::storage_count.
+  std::uint32_t neighbor_count_ = 0;                 // NeighborClaims::storage_count.
+  std::optional<std::uint64_t> disk_amplification_;  // NeighborClaims::disk_amplification.
 };
 
 }  // namespace epochgraph::storage

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "resources/resource_sampler.h"
+
 namespace epochgraph {
 
 void CapacityTable::record_report(ServerId server, CapacityReport report) {
@@ -23,6 +25,22 @@ NeighborClaims CapacityTable::sum_neighbor_claims(const Topology& topology, Serv
     claims.storage_count += report.replicas.empty() ? 0 : 1;
   }
   return claims;
+}
+
+std::uint64_t CapacityTable::estimate_disk_amplification(const Topology& topology, ServerId server,
+                                                         std::uint64_t file_system_id) const {
+  // A server without a report may share the file system.
+  const auto has_other_file_system = [&](ServerId other) {
+    bool has_report = false;
+    for (auto entry = reports_.lower_bound({other, false});
+         entry != reports_.end() && entry->first.first == other; ++entry) {
+      const std::uint64_t id = entry->second.file_system_id;
+      if (id == 0 || id == file_system_id) return false;
+      has_report = true;
+    }
+    return has_report && other != server;
+  };
+  return estimate_amplification(topology, server, has_other_file_system).disk;
 }
 
 ReplicaSize CapacityTable::get_replica_size(PartitionId partition, ServerId server) const {

@@ -17,6 +17,9 @@ class CapacityTable {
   // Of the servers of `topology` on that file system, other than `server`.
   NeighborClaims sum_neighbor_claims(const Topology& topology, ServerId server,
                                      std::uint64_t file_system_id) const;
+  // See NeighborClaims::disk_amplification.
+  std::uint64_t estimate_disk_amplification(const Topology& topology, ServerId server,
+                                            std::uint64_t file_system_id) const;
   // Its sizes are 0 unless `server` has reported such a replica.
   ReplicaSize get_replica_size(PartitionId partition, ServerId server) const;
   std::uint64_t get_replicated_index_bytes(ServerId server) const;

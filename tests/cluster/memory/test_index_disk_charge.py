@@ -1,4 +1,4 @@
-"""Open bugs of the disk charge of replicated indexes."""
+"""The disk charge of replicated indexes."""
 
 import time
 from pathlib import Path
@@ -6,16 +6,13 @@ from typing import Iterator
 
 import pytest
 
+from harness.client import wait_until
 from harness.cluster import Cluster
 from harness.events import upsert_node
 from harness.small_disks import enter_mount_namespace, move_to_new_disk
 
 LABEL = {"id": "int", "props": {"note": "string"}}
 INDEXED_SCHEMA = {"nodes": {"A": LABEL | {"index": ["note"]}}}
-
-
-class WrongChargeError(Exception):
-    """The leader has delayed a page that fits."""
 
 
 @pytest.fixture
@@ -28,16 +25,13 @@ def cluster(tmp_path: Path) -> Iterator[Cluster]:
             move_to_new_disk(tmp_path / f"disk-{node['id']}", 256, [Path(node["data_dir"])])
         cluster.start_nodes()
         cluster.wait_until_healthy()
-        time.sleep(3)  # Several reports of the disks' free space.
+        time.sleep(2)  # Several reports of the disks' free space.
         yield cluster
 
 
-@pytest.mark.xfail(strict=True, raises=WrongChargeError, reason="PROMISE-121")
 def test_long_value_that_fits_is_promoted(cluster: Cluster) -> None:
     client = cluster.create_client()
     client.put_schema({"nodes": {"A": LABEL}})
     client.append_events([upsert_node(("A", 1), note="x" * 2_000_000)])  # 48 MB on each disk.
     client.put_schema(INDEXED_SCHEMA)
-    time.sleep(15)
-    if max(client.fetch_metric("sequencer_replicated_indexes"), default=0) == 0:
-        raise WrongChargeError("the promotion is incomplete")
+    wait_until(lambda: any(client.fetch_metric("sequencer_replicated_indexes")), "promotion")
