@@ -34,9 +34,11 @@ now a `SpillQueue`, which moves it to an unlinked file in chunks with checksums.
 `BufferBeyondTheSpareMemoryMovesToTheDisk` fails without that, and the expected failure on real processes
 passed with it.
 
-A copy repeats if that log exceeds the sequencers' budget, the node's spare memory and its spare disk
-space, or if its first MiB alone outlasts that budget. The expected failure is
-`test_copy_finishes_although_its_log_exceeds_the_spare_memory` in `tests/known_bugs`.
+A copy still repeated if that log exceeded the sequencers' budget, the node's spare memory and its spare
+disk space. From cluster version 5 on, the third and later copies ignore the sources' rate limit.
+`CopyAfterADroppedBufferIgnoresTheRateLimit` replaces a test that expected the repetition, and the expected
+failure on real processes passed and was removed. A copy repeats if the log outgrows all three even during
+a copy at the speed of the link. Only throttling all ingestion for one replica could end that.
 
 ## Tests
 

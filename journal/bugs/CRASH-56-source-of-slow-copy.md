@@ -16,4 +16,8 @@ spare memory now serializes the rest of the copy at full speed into an unlinked 
 
 **Cost.** One more write and read of the rest of the copy, and its disk space until the copy ends. Writes may be throttled while the file is written.
 
-**Still open.** If the disk has no room for the file either, the source waits as before. `test_writes_continue_during_a_slow_copy` in `tests/known_bugs` shows it.
+**Third fix.** If the disk had no room for the file either, the source waited for the rest of a copy at the rate limit. It now sends that rest at full speed.
+`SourceWithoutSpareMemoryOrDiskSpaceIgnoresTheRateLimit` shows it, and the expected failure on real processes passed and was removed. The first test now also limits the
+sources' bandwidth, so that its copy stays slow.
+
+**What remains.** Such a source still waits while the link or the receiver is too slow for the updates. `SourceThatASlowCopyHasFilledCatchesUp` has that case.

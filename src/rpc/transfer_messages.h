@@ -23,6 +23,9 @@ inline constexpr Duration kTransferLease = 20s;
 enum class TransferKind : std::uint8_t {
   kCheckpointAtHorizon,      // The source's oldest epoch that the cluster retains.
   kCheckpointAtClosedEpoch,  // Leaves more time before the log after it is trimmed.
+  // From cluster version 5 on: the same without the rate limit, for a receiver that has fallen
+  // behind the log although it buffered the epochs during its last copy.
+  kUnpacedCheckpointAtClosedEpoch,
 };
 
 // See CheckpointSection. A `count` of 0 asks only for an offer. Otherwise

@@ -35,7 +35,7 @@ void ReplicaManager::reconcile_replicas() {
   ReplicaSet& replica_set = dependencies_.replica_set;
   std::vector<PartitionId> removed;
   for (const auto& [partition, replica] : replica_set.get_replicas()) {
-    if (replica->is_serving()) copied_partitions_.erase(partition);
+    if (replica->is_serving()) copy_counts_.erase(partition);
     if (dependencies_.hosting.is_hosted(partition)) {
       removal_epochs_.erase(partition);
       continue;
@@ -112,7 +112,8 @@ void ReplicaManager::request_copy(PartitionId partition, Epoch min_epoch) {
 
 bool ReplicaManager::has_memory_for_copy() const {
   const ReplicaSet& replica_set = dependencies_.replica_set;
-  const bool is_any_catching_up = std::ranges::any_of(copied_partitions_, [&](PartitionId id) {
+  const bool is_any_catching_up = std::ranges::any_of(copy_counts_, [&](const auto& entry) {
+    const PartitionId id = entry.first;
     const Replica* replica = replica_set.find_replica(id);
     return replica != nullptr && !replica->is_serving() && !queued_copies_.contains(id) &&
            !stalled_partitions_.contains(id);
@@ -141,12 +142,16 @@ void ReplicaManager::follow_finished_copies() {
 void ReplicaManager::start_copy(PartitionId partition, Epoch min_epoch) {
   if (!dependencies_.hosting.is_hosted(partition)) return remove_replica(partition);
   // If the log was trimmed past the previous copy, the next one needs a longer lead, and its own
-  // buffer of the log.
-  const bool is_repeated = copied_partitions_.contains(partition);
-  const TransferRequest request{.partition = partition,
-                                .kind = is_repeated ? TransferKind::kCheckpointAtClosedEpoch
-                                                    : TransferKind::kCheckpointAtHorizon,
-                                .min_epoch = min_epoch};
+  // buffer of the log. If that did not suffice either, only a shorter copy can finish.
+  const auto copy_count = copy_counts_.find(partition);
+  const bool is_repeated = copy_count != copy_counts_.end();
+  TransferRequest request{.partition = partition, .min_epoch = min_epoch};
+  if (is_repeated) {
+    const bool is_unpaced = copy_count->second > 1 &&
+                            dependencies_.hosting.get_cluster_version() >= kFifthClusterVersion;
+    request.kind = is_unpaced ? TransferKind::kUnpacedCheckpointAtClosedEpoch
+                              : TransferKind::kCheckpointAtClosedEpoch;
+  }
   copiers_[partition] = std::make_unique<ReplicaCopier>(
       dependencies_.context, request, dependencies_.hosting.get_peers(partition),
       dependencies_.hosting.get_cluster_version(),
@@ -174,7 +179,7 @@ void ReplicaManager::finish_copy(PartitionId partition, std::unique_ptr<Partitio
   }
   const ReplicaPtr replica = insert_partition(std::move(copy), position);
   replica->set_copy_source(source);
-  copied_partitions_.insert(partition);
+  ++copy_counts_[partition];
   replicated_bytes_ = dependencies_.replica_set.get_replicated_statistics().max_copy_bytes;
   StorageContext& context = dependencies_.context;
   if (finished_copies_.empty()) first_finish_time_ = context.loop.get_time();

@@ -63,8 +63,8 @@ class ReplicaManager {
   std::set<PartitionId> loading_partitions_;  // Those that install_load is replacing.
   // Partitions in no subscription, after a failed copy. reconcile_replicas starts them over.
   std::set<PartitionId> stalled_partitions_;
-  // Partitions that were copied and have not caught up since.
-  std::set<PartitionId> copied_partitions_;
+  // The number of finished copies of each partition that has not caught up since.
+  std::map<PartitionId, std::uint32_t> copy_counts_;
   std::map<PartitionId, Epoch> removal_epochs_;
 };
 

@@ -707,6 +707,8 @@ TEST_F(ResourceLimitsTest, SourceThatASlowCopyHasFilledCatchesUp) {
   for (const ServerId id : {kReplicas[1], kReplicas[2]}) {
     limit_memory(id, 12 * kMebibyte);
     fill_half_of_disk(id);
+    // Such a source ignores the rate limit.
+    cluster_->simulator.network.set_bandwidth(id, 100'000);
   }
   restart_with_empty_disk(kReplicas[0]);
   for (int count = 0; count < 400; ++count) {
@@ -746,6 +748,26 @@ TEST_F(ResourceLimitsTest, SourceWithoutSpareMemorySendsASlowCopyFromItsDisk) {
   EXPECT_EQ(get_metric(kReplicas[0], "replica_serving"), 1U);
   EXPECT_EQ(get_metric(kReplicas[0], "replica_nodes"), 6000U);
   EXPECT_EQ(get_metric(kReplicas[0], "storage_replica_copies_total"), 1U);
+}
+
+TEST_F(ResourceLimitsTest, SourceWithoutSpareMemoryOrDiskSpaceIgnoresTheRateLimit) {
+  storage_settings_.transfer_bytes_per_second = 50'000;
+  start_cluster({.retention_ms = 1000, .catch_up_log_bytes = 100'000});
+  for (const std::int64_t first_id : {0, 3000})
+    expect_closed(submit_events(Operation::kUpsertNode, first_id, 3000));
+  update_nodes_for(5s);
+  for (const ServerId id : {kReplicas[1], kReplicas[2]}) {
+    limit_memory(id, 20 * kMebibyte);
+    fill_half_of_disk(id);
+  }
+  restart_with_empty_disk(kReplicas[0]);
+  for (int count = 0; count < 400 && !HasFailure(); ++count) {
+    note_[count] = 'y';
+    expect_closed(submit_events(Operation::kUpsertNode, 0), 3s);
+    cluster_->run_for(100ms);
+  }
+  EXPECT_EQ(get_metric(kReplicas[0], "replica_serving"), 1U);
+  EXPECT_EQ(get_metric(kReplicas[0], "replica_nodes"), 6000U);
 }
 
 TEST(CopySourceFileTest, EncodingIsUnchanged) {
@@ -799,12 +821,12 @@ TEST_F(SlowCopyTest, BufferBeyondTheSpareMemoryMovesToTheDisk) {
   expect_caught_up();
 }
 
-TEST_F(SlowCopyTest, BufferBeyondTheSpareMemoryIsDropped) {
+TEST_F(SlowCopyTest, CopyAfterADroppedBufferIgnoresTheRateLimit) {
   fill_half_of_disk(kReplicas[0]);
   limit_memory(kReplicas[0], 15 * kMebibyte);
   update_nodes_for(50s);
-  EXPECT_EQ(get_metric(kReplicas[0], "replica_serving"), 0U);
-  cluster_->run_for(60s);
+  EXPECT_EQ(get_metric(kReplicas[0], "replica_serving"), 1U);
+  EXPECT_EQ(get_metric(kReplicas[0], "storage_replica_copies_total"), 3U);
   expect_caught_up();
 }
 

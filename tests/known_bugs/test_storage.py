@@ -1,24 +1,15 @@
 """Open bugs of the storage nodes. Each test fails while its bug exists."""
 
-import shutil
-import signal
 import time
 from pathlib import Path
 
 import pytest
 
-from harness.client import Client, wait_until
+from harness.client import wait_until
 from harness.cluster import Cluster
 from harness.events import upsert_edge, upsert_node
 from harness.hub_deletes import delete_hub_under_memory_pressure
 from harness.memory_faults import corrupt_node
-from harness.memory_limits import (
-    compute_limit_bytes,
-    read_memory_bytes,
-    restart_with_limit,
-    set_memory_limit,
-    skip_under_sanitizer,
-)
 from harness.small_disks import enter_mount_namespace, move_to_new_disk
 
 
@@ -93,56 +84,3 @@ def test_wal_of_a_bulk_load_stays_within_its_limit(start_cluster) -> None:
     time.sleep(5)  # Several checks of the WAL's size.
     if wait_until(lambda: client.fetch_metric("storage_wal_bytes"), "metric")[0] > 16 << 20:
         raise BugIsPresent
-
-
-def start_slow_copy(start_cluster, bytes_per_second: int) -> tuple[Client, list[dict]]:
-    """Returns the storage nodes. The first is empty, and copies a replica of 12 MB.
-
-    No node can move the data of the copy to its disk.
-    """
-    # Each of the two peers sends half.
-    settings = {"retention_ms": 200, "transfer_bytes_per_second": bytes_per_second // 2}
-    settings |= {"max_log_bytes": 32 << 20, "catch_up_log_bytes": 1 << 20}
-    cluster = start_cluster(settings, partitions=1, replicas=3, sequencers=1, gateways=1)
-    client = cluster.create_client()
-    client.put_schema(NOTE_SCHEMA)
-    for version in range(12):
-        client.append_events(make_notes(120, version))
-    nodes = cluster.get_nodes("storage")
-    skip_under_sanitizer(nodes[0]["pid"])
-    limit_bytes = read_memory_bytes(nodes[0]["pid"]) * 3 // 2
-    cluster.signal_nodes([nodes[0]["id"]], signal.SIGKILL)
-    shutil.rmtree(nodes[0]["data_dir"])
-    restart_with_limit(cluster, nodes[0]["id"], limit_bytes)
-    wait_until(lambda: any(client.fetch_metric("storage_transfer_sent_bytes_total")), "copy")
-    for node in nodes:
-        # No temporary file can be created at this path, as on a disk without room for it.
-        (Path(node["data_dir"]) / "storage/spill").mkdir()
-    return client, cluster.get_nodes("storage")
-
-
-@pytest.mark.xfail(strict=True, raises=BugIsPresent, reason="CRASH-56")
-def test_writes_continue_during_a_slow_copy(start_cluster) -> None:
-    client, nodes = start_slow_copy(start_cluster, 100_000)
-    for node in nodes[1:]:
-        set_memory_limit(node["pid"], compute_limit_bytes(node["pid"], 40 << 20))
-    for version in range(300):
-        if (
-            client.post_events(
-                "s", make_notes(20, version), 1 + 20 * version, timeout_ms=3000
-            ).status
-            != 200
-        ):
-            raise BugIsPresent(version, client.get_status()["problems"])
-        time.sleep(0.03)
-
-
-@pytest.mark.xfail(strict=True, raises=BugIsPresent, reason="CRASH-13")
-def test_copy_finishes_although_its_log_exceeds_the_spare_memory(start_cluster) -> None:
-    client, _ = start_slow_copy(start_cluster, 1 << 20)
-    deadline = time.monotonic() + 40
-    while client.fetch_metric("replica_serving").count(1) < 3:
-        if time.monotonic() > deadline:
-            raise BugIsPresent
-        client.append_events(make_notes(30))
-        time.sleep(0.05)

@@ -69,6 +69,8 @@ TransferSource::Session* TransferSource::start_session(ServerId sender,
   session.producer = std::make_unique<BatchProducer>(
       context_.loop, rate_limiter_, EpochPin(replica, position.epoch),
       make_checkpoint_slice_writer(*replica, position.epoch, section));
+  session.is_paced = request.kind != TransferKind::kUnpacedCheckpointAtClosedEpoch;
+  if (!session.is_paced) session.producer->stop_pacing();
   return &session;
 }
 
@@ -99,11 +101,15 @@ void TransferSource::handle_request(ServerId sender, const TransferRequest& requ
 
 void TransferSource::advance_session(std::uint64_t transfer_id, Session& session) {
   std::optional<SpillQueue>& spilled = session.spilled_batches;
-  if (spilled && session.is_batch_requested && !session.pacing_timer->is_running()) {
+  // Without room on the disk, only the receiver's progress releases the pin.
+  const bool is_paced = session.is_paced && !(spilled && session.producer && !spilled->can_write());
+  if (spilled && session.is_batch_requested && !(is_paced && session.pacing_timer->is_running())) {
     if (std::optional<std::string> batch = spilled->try_pop_record()) {
-      const MonotonicTime now = context_.loop.get_time();
-      rate_limiter_.reserve_bytes(now, batch->size());
-      session.pacing_timer->start_if_idle(rate_limiter_.reserve_bytes(now, 0));
+      if (is_paced) {
+        const MonotonicTime now = context_.loop.get_time();
+        rate_limiter_.reserve_bytes(now, batch->size());
+        session.pacing_timer->start_if_idle(rate_limiter_.reserve_bytes(now, 0));
+      }
       send_next_batch(transfer_id, session, *std::move(batch));
     }
   }

@@ -1,6 +1,7 @@
 // The sending side of rpc/transfer_messages.h. It serializes from memory, so a transfer neither
 // waits for a checkpoint nor reads the disk. The pin of a transfer keeps all later versions in
 // memory, so without spare memory the rest is serialized to a file at full speed, and sent from it.
+// If the disk has no room for that file either, the rest is sent at full speed.
 // Threads: the event loop's.
 #pragma once
 
@@ -40,6 +41,7 @@ class TransferSource {
     std::uint64_t produced_count = 0;
     std::string last_batch;
     bool is_batch_requested = false;
+    bool is_paced = true;
     // Both are present once the transfer is spilled: the batches after `last_batch`, and the rate
     // limit's delay of the first.
     std::optional<SpillQueue> spilled_batches;
