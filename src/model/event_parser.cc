@@ -4,6 +4,7 @@
 
 #include <algorithm>
 #include <bit>
+#include <cmath>
 #include <span>
 
 #include "model/edge_expiry.h"
@@ -224,6 +225,25 @@ void check_value_sizes(const Record& record, const Schema& schema) {
   }
 }
 
+// Returns null if an event can carry `value`.
+const char* describe_value_defect(const Scalar& value) {
+  switch (value.type) {
+    case ScalarType::kString: {
+      // Saves the call for a typical short string.
+      constexpr std::size_t kMaxShortBytes = 16;
+      const bool is_short_ascii = value.text.size() <= kMaxShortBytes &&
+                                  std::ranges::all_of(value.text, absl::ascii_isascii);
+      return is_short_ascii || simdjson::validate_utf8(value.text) ? nullptr : "not valid UTF-8";
+    }
+    case ScalarType::kFloat:
+      return std::isfinite(value.get_float()) ? nullptr : "not a finite number";
+    case ScalarType::kBool:
+      return value.bits == 0 || value.bits == 1 ? nullptr : "a bool other than 0 or 1";
+    default:
+      return nullptr;
+  }
+}
+
 void parse_suppression(const EventFields& fields, Record& record) {
   if (record.operation != Operation::kDeleteNode) refuse_fields(fields, 1U << kSuppressFor);
   const std::string_view text = fields.get_string(kSuppressFor);
@@ -317,6 +337,21 @@ bool convert_event_value(Scalar& value, ScalarType type) {
       value = Scalar::make_timestamp(*timestamp);
   }
   return value.type == type;
+}
+
+void check_decoded_values(const Record& record, std::size_t record_bytes, const Schema& schema) {
+  if (record_bytes > kMinSizeLimit) check_value_sizes(record, schema);
+  for (const Scalar* id : {&record.node.id, &record.target.id, &record.edge_id}) {
+    if (const char* defect = describe_value_defect(*id))
+      throw_error(kInvalid, "an \"id\" is {}", defect);
+  }
+  for (const auto& [property, value] : record.properties) {
+    if (const char* defect = describe_value_defect(value)) {
+      throw_error(kInvalid, "{} is {}",
+                  quote_text(get_property_definitions(record, schema)[property.value].name),
+                  defect);
+    }
+  }
 }
 
 void append_event_record(const Record& record, const Schema& schema, EventBatch& batch,

@@ -44,5 +44,8 @@ Result<EventBatch> parse_request_events(std::string_view json, const Schema& sch
 // Throws kInvalidEvent, after which `batch` is unusable.
 void append_event_record(const Record& record, const Schema& schema, EventBatch& batch,
                          bool keeps_ttl = false);
+// The same rules for `record`, which was decoded from `record_bytes` bytes and passes
+// is_valid_upsert: sizes, UTF-8, finite floats, and bools of 0 or 1. Throws kInvalidEvent.
+void check_decoded_values(const Record& record, std::size_t record_bytes, const Schema& schema);
 
 }  // namespace epochgraph

@@ -108,7 +108,8 @@ Result<std::unique_ptr<ChunkFileReader>> ChunkFileReader::open_file(FileSystem& 
   return std::unique_ptr<ChunkFileReader>(new ChunkFileReader(path, *std::move(file), *byte_count));
 }
 
-Result<std::optional<std::string>> ChunkFileReader::read_chunk() {
+Result<std::optional<std::string>> ChunkFileReader::read_chunk(
+    absl::FunctionRef<bool(std::uint64_t)> may_allocate) {
   const auto make_corruption_error = [&] {
     return make_error(ErrorCode::kDataLoss, "{}: corrupt or truncated chunk at offset {}", path_,
                       offset_);
@@ -122,6 +123,10 @@ Result<std::optional<std::string>> ChunkFileReader::read_chunk() {
   const std::uint64_t chunk_offset = offset_ + sizeof(ChunkHeader);
   const std::uint64_t size = header.size == kEndMarker ? 0 : header.size;
   if (size > byte_count_ - chunk_offset) return make_corruption_error();
+  if (size > 0 && !may_allocate(size)) {
+    return make_error(ErrorCode::kThrottled, "{}: a chunk of {} bytes does not fit in memory",
+                      path_, size);
+  }
   Result<std::string> chunk = file_->read_at(chunk_offset, size);
   RETURN_IF_ERROR(chunk);
   if (header.checksum != compute_chunk_checksum(offset_, header.size, *chunk)) {

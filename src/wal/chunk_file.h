@@ -3,6 +3,8 @@
 // Threads: all calls block on the disk; one thread at a time for each object.
 #pragma once
 
+#include <absl/functional/function_ref.h>
+
 #include <cstdint>
 #include <memory>
 #include <optional>
@@ -55,8 +57,10 @@ class ChunkFileReader {
                                                             const std::string& path,
                                                             FileFormat format);
 
-  // Returns nullopt after the last chunk. Fails with kDataLoss on corruption.
-  Result<std::optional<std::string>> read_chunk();
+  // Returns nullopt after the last chunk. Fails with kDataLoss on corruption, and with kThrottled
+  // if `may_allocate` refuses the chunk's size; the call can then be repeated.
+  Result<std::optional<std::string>> read_chunk(
+      absl::FunctionRef<bool(std::uint64_t)> may_allocate = [](std::uint64_t) { return true; });
   // The position of the next chunk in the file.
   std::uint64_t get_offset() const { return offset_; }
   // `offset` is a result of get_offset for the same file.

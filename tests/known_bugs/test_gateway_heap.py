@@ -8,43 +8,13 @@ from pathlib import Path
 
 import pytest
 
-from harness.client import wait_until
-from harness.cluster import is_process_running
-from harness.commands import start_command
 from harness.events import upsert_node
 from harness.markers import BugIsPresent, expect_bug
-from harness.memory_limits import restart_with_limit
 
 SCHEMA = {
     "nodes": {"Card": {"id": "int", "props": {"note": "string"}}},
     "edges": {"LINKED": {"endpoints": [["Card", "Card"]]}},
 }
-
-
-@expect_bug("CRASH-89", is_race=True)
-def test_bulk_load_of_short_rows_does_not_abort_the_gateway(
-    start_small_cluster, tmp_path: Path
-) -> None:
-    cluster = start_small_cluster({"worker_threads": 0}, partitions=2)
-    cluster.create_client().put_schema(SCHEMA)
-    gateway_id = cluster.get_nodes("gateway")[0]["id"]
-    restart_with_limit(cluster, gateway_id, 256 << 20)
-    wait_until(lambda: cluster.create_client().post_query("RETURN 1").status == 200, "gateway")
-    pid = cluster.get_node(gateway_id)["pid"]
-    rows = "".join(f"{index * 7919 % 100_003},{index % 99_991}\n" for index in range(2_500_000))
-    (tmp_path / "linked.csv").write_text("from,to\n" + rows)
-    flags = ["--url", cluster.get_url(), "--edges", f"LINKED:Card:Card={tmp_path}/linked.csv"]
-    with start_command("import", "--threads", 4, *flags) as loader:
-        deadline = time.monotonic() + 10
-        while loader.poll() is None and is_process_running(pid) and time.monotonic() < deadline:
-            time.sleep(0.05)
-        loader.kill()
-    (tmp_path / "linked.csv").unlink()
-    cluster.stop_nodes()
-    log_path = cluster.directory / f"logs/{gateway_id}.log"
-    if "std::bad_alloc" in (log_text := log_path.read_text(errors="replace")):
-        log_path.unlink()  # Only other crashes fail the teardown.
-        raise BugIsPresent(log_text[-500:])
 
 
 def count_collapsible_bytes(pid: int) -> int:

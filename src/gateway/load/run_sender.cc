@@ -5,6 +5,7 @@
 #include "graph/bulk/bulk_build.h"
 #include "model/loaded_catalog.h"
 #include "model/slicer.h"
+#include "resources/memory_budget.h"
 #include "rpc/metadata/restore_record.h"
 
 namespace epochgraph {
@@ -14,8 +15,27 @@ constexpr Duration kRetryInterval = 50ms;
 constexpr Duration kMinReceiptTimeout = 3s;
 constexpr Duration kMaxMinorityWait = 5s;
 constexpr std::size_t kMaxQueuedBytes = std::size_t{32} << 20;
-// The split rows, the encoded parts, and the messages to three replicas.
+// Typical of a split and its messages. With less memory, a run is refused before that work.
 constexpr std::uint64_t kMemoryBytesPerRunByte = 6;
+// Both halves of each edge.
+constexpr std::uint64_t kPartBytesPerRunByte = 2;
+// For the small allocations beside a reserved one, which may map new regions.
+constexpr std::uint64_t kReservationMarginBytes = std::uint64_t{4} << 20;
+
+Error make_memory_error(const Error& budget_error) {
+  return make_error(ErrorCode::kThrottled, "this gateway is {}", budget_error.message);
+}
+
+BuildMemory make_split_memory(MemoryBudget& budget, MemoryPriority priority) {
+  return {[&budget, priority](std::uint64_t byte_count) -> Result<BuildMemory::Reservation> {
+    // The allocator's size classes are up to a quarter apart.
+    Result<MemoryReservation> reservation =
+        budget.reserve_bytes(priority, MemoryConsumer::kBulkLoads,
+                             byte_count + byte_count / 4 + kReservationMarginBytes);
+    if (!reservation) return make_memory_error(reservation.get_error());
+    return BuildMemory::Reservation(std::make_shared<MemoryReservation>(*std::move(reservation)));
+  }};
+}
 
 }  // namespace
 
@@ -25,11 +45,12 @@ struct RunSender::EncodedRun {
     std::string bytes;
   };
 
-  void add_part(const format::StoredRun& run, RunPart split_part) {
+  void add_part(const format::StoredRun& run, RunPart split_part, const BuildMemory& memory) {
     Part& part = parts.emplace_back(Part{{run}});
     std::size_t byte_count = 0;
     for (const std::string& piece : split_part.buckets)
       byte_count += piece.size() + sizeof(std::uint32_t);
+    const BuildMemory::Reservation reservation = memory.reserve_bytes(byte_count);
     part.bytes.reserve(byte_count);
     for (const std::string& piece : split_part.buckets)
       append_run_piece(piece, part.header, part.bytes);
@@ -51,7 +72,8 @@ void RunSender::register_handlers() {
   });
 }
 
-Status RunSender::encode_run(const LoadRun& run, const Catalog& catalog, EncodedRun& encoded) {
+Status RunSender::encode_run(const LoadRun& run, const Catalog& catalog, const BuildMemory& memory,
+                             EncodedRun& encoded) {
   if (compute_run_checksum(run.number, run.records) != run.checksum)
     return make_error(ErrorCode::kInvalidRequest, "run {} does not match its checksum", run.number);
   // A storage node of 0.3.0 would take them for a malformed run.
@@ -61,33 +83,38 @@ Status RunSender::encode_run(const LoadRun& run, const Catalog& catalog, Encoded
   Result<SplitRun> split =
       split_run(run.records, catalog,
                 is_restore_stream(run.stream) ? RunOrigin::kBackup : RunOrigin::kNewEvents,
-                unique_edge_types);
+                unique_edge_types, memory);
   if (!split) {
     return make_error(split.get_error().code, "run {}: {}", run.number, split.get_error().message);
   }
   const format::StoredRun summary{run.number, run.checksum, split->row_count};
-  for (RunPart& part : split->partitions) encoded.add_part(summary, std::move(part));
-  encoded.add_part(summary, std::move(split->replicated));
+  RETURN_IF_ERROR(catch_error([&] {
+    for (RunPart& part : split->partitions) encoded.add_part(summary, std::move(part), memory);
+    encoded.add_part(summary, std::move(split->replicated), memory);
+  }));
   encoded.index_bytes = std::move(split->index_bytes);
   std::erase_if(encoded.index_bytes, [](const auto& entry) { return entry.second == 0; });
   return {};
 }
 
-Result<MemoryReservation> RunSender::reserve_run_memory(std::size_t byte_count) const {
+Result<MemoryReservation> RunSender::reserve_run_memory(MemoryPriority priority,
+                                                        std::size_t byte_count) const {
   if (std::cmp_greater_equal(pending_bytes_, settings_.max_ingest_bytes)) {
     return make_error(ErrorCode::kThrottled,
                       "the pending runs of this gateway exceed max_ingest_bytes ({})",
                       settings_.max_ingest_bytes);
   }
-  // Further runs only add speed, so they leave a storage role in this process its reserve.
-  const MemoryPriority priority =
-      runs_.empty() ? MemoryPriority::kRequest : MemoryPriority::kMaintenance;
   MemoryReservation reservation(context_.memory, MemoryConsumer::kBulkLoads);
   if (const Status status =
           reservation.reserve_bytes(priority, kMemoryBytesPerRunByte * byte_count);
       !status) {
-    return make_error(ErrorCode::kThrottled, "this gateway is {}", status.get_error().message);
+    return make_memory_error(status.get_error());
   }
+  // The split and the delivery reserve their counted sizes, except those of small parts.
+  reservation.release_promised_bytes();
+  if (const Status status = reservation.reserve_bytes(priority, kPartBytesPerRunByte * byte_count);
+      !status)
+    return make_memory_error(status.get_error());
   reservation.set_held_bytes(byte_count);
   return reservation;
 }
@@ -101,12 +128,16 @@ CatalogPtr RunSender::get_loaded_catalog(const CatalogPtr& catalog) {
 
 void RunSender::send_run(LoadRun run, std::unique_ptr<std::string> body, const CatalogPtr& catalog,
                          MonotonicTime deadline, StatusCallback callback) {
-  Result<MemoryReservation> reservation = reserve_run_memory(body->size());
+  // Further runs only add speed, so they leave a storage role in this process its reserve.
+  const MemoryPriority priority =
+      runs_.empty() ? MemoryPriority::kRequest : MemoryPriority::kMaintenance;
+  Result<MemoryReservation> reservation = reserve_run_memory(priority, body->size());
   if (!reservation) return callback(reservation.get_error());
   const std::uint64_t id = context_.loop.generate_random();
   pending_bytes_ += body->size();
   runs_[id] = {std::move(run), std::move(body),     get_loaded_catalog(catalog),
-               deadline,       std::move(callback), *std::move(reservation)};
+               deadline,       std::move(callback), *std::move(reservation),
+               priority};
   start_split(id);
 }
 
@@ -117,8 +148,9 @@ void RunSender::start_split(std::uint64_t id) {
   run.encoded = encoded;
   context_.loop.run_on_worker(
       WorkerQueue::kLargeInput,
-      [input = run.input, body = run.body, catalog = run.catalog, encoded, status] {
-        *status = encode_run(input, *catalog, *encoded);
+      [input = run.input, body = run.body, catalog = run.catalog, encoded, status,
+       memory = make_split_memory(context_.memory, run.priority)] {
+        *status = encode_run(input, *catalog, memory, *encoded);
       },
       [this, id, status] { *status ? announce_run(id) : finish_run(id, *status); });
 }
@@ -170,6 +202,18 @@ void RunSender::send_parts(std::uint64_t id, const PendingRun& run, ServerId ser
   for (const PartitionId partition : target.partitions)
     delivery.parts.push_back(
         {partition, parts[partition.value].header, parts[partition.value].bytes});
+  std::uint64_t byte_count = 0;
+  for (const DeliveredRunPart& part : delivery.parts)
+    byte_count += part.bytes.size() + part.header.piece_sizes.size() * sizeof(std::uint32_t);
+  // The buffer of the message, or that of the connection, may double.
+  const Result<BuildMemory::Reservation> reservation = catch_error([&] {
+    return make_split_memory(context_.memory, MemoryPriority::kRequest)
+        .reserve_bytes(2 * byte_count);
+  });
+  if (!reservation) {
+    target.status = reservation.get_error();
+    return;
+  }
   context_.messenger.send_message(server, delivery);
   target.timeout = is_unanswered ? 2 * target.timeout : kMinReceiptTimeout;
   target.send_time = context_.loop.get_time() + target.timeout;

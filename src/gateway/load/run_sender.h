@@ -12,6 +12,7 @@
 
 #include "gateway/load/load_types.h"
 #include "gateway/view/view_waiters.h"
+#include "graph/bulk/build_memory.h"
 #include "resources/memory_reservation.h"
 #include "rpc/load_messages.h"
 
@@ -50,13 +51,16 @@ class RunSender {
     MonotonicTime deadline;
     StatusCallback callback;
     MemoryReservation reservation;  // Holds the size of the body.
+    MemoryPriority priority{};      // Of the split.
     std::shared_ptr<const EncodedRun> encoded;
     std::map<ServerId, Target> targets;  // The servers that have not stored it.
     std::optional<MonotonicTime> majority_time;
   };
 
-  static Status encode_run(const LoadRun& run, const Catalog& catalog, EncodedRun& encoded);
-  Result<MemoryReservation> reserve_run_memory(std::size_t byte_count) const;
+  static Status encode_run(const LoadRun& run, const Catalog& catalog, const BuildMemory& memory,
+                           EncodedRun& encoded);
+  Result<MemoryReservation> reserve_run_memory(MemoryPriority priority,
+                                               std::size_t byte_count) const;
   CatalogPtr get_loaded_catalog(const CatalogPtr& catalog);
   void start_split(std::uint64_t id);
   // Splits the run again if the announcement demotes an index, whose values would otherwise go to

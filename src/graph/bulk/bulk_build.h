@@ -39,10 +39,11 @@ enum class RunOrigin : std::uint8_t { kBackup, kNewEvents };
 
 // Fails with kInvalidRequest unless the record sequence `records` has only valid upserts.
 // So does the build, if runs that declare `unique_edge_types` have two different upserts of such an
-// edge.
+// edge. The allocations are reserved in `memory`, whose error ends the split.
 Result<SplitRun> split_run(std::string_view records, const Catalog& catalog,
                            RunOrigin origin = RunOrigin::kNewEvents,
-                           std::span<const EdgeTypeId> unique_edge_types = {});
+                           std::span<const EdgeTypeId> unique_edge_types = {},
+                           const BuildMemory& memory = {});
 
 struct RunPiece {
   std::uint64_t run_number = 0;

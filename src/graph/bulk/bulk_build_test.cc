@@ -297,6 +297,46 @@ TEST(BulkBuildTest, RejectsRecordsThatAreNotValidUpserts) {
   }
 }
 
+TEST(BulkBuildTest, RejectsValuesThatNoEventCanCarry) {
+  const Catalog catalog = make_catalog(
+      R"({"nodes": {"A": {"id": "string", "props": {"a": "bool", "b": "float", "c": "string"}}}})",
+      1);
+  const std::string long_text((8 << 20) + 1, 'x');
+  const auto make_records = [](std::string_view id, std::uint16_t property, const Scalar& value) {
+    Record record{Operation::kUpsertNode, {LabelId(), Scalar::make_string(id)}};
+    record.properties.push_back({PropertyId(property), value});
+    std::string records;
+    append_record(record, records);
+    return records;
+  };
+  const std::string_view max_text = std::string_view(long_text).substr(1);
+  EXPECT_TRUE(split_run(make_records("caf\xc3\xa9", 2, Scalar::make_string(max_text)), catalog));
+  for (const std::string& records :
+       {make_records("a", 0, {ScalarType::kBool, 2}),
+        make_records("a", 1, Scalar::make_float(std::numeric_limits<double>::quiet_NaN())),
+        make_records("a", 2, Scalar::make_string("caf\xe9")),
+        make_records("a", 2, Scalar::make_string(long_text)), make_records("caf\xe9", 0, {}),
+        make_records(max_text.substr(0, (1 << 20) + 1), 0, {})}) {
+    const Result<SplitRun> run = split_run(records, catalog);
+    ASSERT_FALSE(run);
+    EXPECT_EQ(run.get_error().code, ErrorCode::kInvalidEvent);
+    // An earlier release may have stored the value.
+    EXPECT_TRUE(split_run(records, catalog, RunOrigin::kBackup));
+  }
+}
+
+TEST(BulkBuildTest, SplitEndsWithARefusedReservation) {
+  const Catalog catalog = make_catalog(kSchema, 1);
+  const std::string records = make_hub_records(0, 100'000, false, 16);
+  std::uint64_t largest_bytes = 0;
+  const auto split_with_limit = [&](std::uint64_t max_bytes) {
+    return split_run(records, catalog, RunOrigin::kNewEvents, {},
+                     make_limited_memory(max_bytes, largest_bytes));
+  };
+  EXPECT_TRUE(split_with_limit(16 * records.size()));
+  EXPECT_EQ(split_with_limit(records.size()).get_error().code, ErrorCode::kLimitExceeded);
+}
+
 TEST(BulkBuildTest, ReportsTruncatedPieceAndReadError) {
   PartitionPair pair(make_catalog(kSchema, 1), {make_hub_records(0, 1000, false, 3)}, 1, 1);
   BuildInput input = make_input(pair.catalog, 1, 3, pair.parts);

@@ -13,8 +13,26 @@ namespace epochgraph::graph_internal {
 // Rows are added bucket by bucket. Ownership: their strings stay valid until take_part.
 class RunPacker {
  public:
-  explicit RunPacker(const Schema& schema) : schema_(schema) {}
+  // Upper bounds for the buffers of some rows.
+  struct RowSizes {
+    void add_sizes(const RowSizes& other) {
+      field_bytes += other.field_bytes;
+      text_bytes += other.text_bytes;
+      text_count += other.text_count;
+    }
 
+    std::size_t field_bytes = 0;
+    std::size_t text_bytes = 0;
+    std::size_t text_count = 0;  // Of property values.
+  };
+
+  // Allocations are reserved in `memory`, whose error is thrown.
+  RunPacker(const Schema& schema, const BuildMemory& memory) : schema_(schema), memory_(memory) {}
+
+  // For the row of a node, or for either half of an edge.
+  static RowSizes measure_row(const Record& record);
+  // `sizes` covers all rows of the part. The caller keeps the result until it has added them.
+  [[nodiscard]] BuildMemory::Reservation begin_part(const RowSizes& sizes);
   void add_node(std::size_t bucket, const Record& record);
   void add_half_edge(std::size_t bucket, const Record& record, EdgeDirection direction,
                      const NodeKey& neighbor);
@@ -22,14 +40,10 @@ class RunPacker {
   void declare_unique_edges(std::span<const EdgeTypeId> types) {
     if (!types.empty()) header_.unique_edge_types.value.emplace(types.begin(), types.end());
   }
-  // Also begins the next part.
+  // Requires a row.
   RunPart take_part();
 
  private:
-  struct Field {
-    std::int64_t value;
-    std::size_t column;
-  };
   struct BucketExtent {
     std::size_t bucket = 0;
     std::uint32_t row_count = 0;
@@ -44,15 +58,21 @@ class RunPacker {
   void add_field(std::size_t offset, std::int64_t value);
   void add_value(std::size_t offset, const Scalar& value);
   void add_property_value(std::size_t offset, const Scalar& value);
-  std::string encode_fields(std::span<const Field> fields) const;
+  // `fields` is a range of whole rows in `fields_`.
+  std::string encode_fields(std::string_view fields, std::size_t max_bytes) const;
+  std::size_t compute_max_row_bytes() const;
 
   const Schema& schema_;
+  const BuildMemory& memory_;
   RunHeader header_;
   std::vector<CellRange> ranges_{CellRange{}};  // Indexed like RunHeader::columns.
   absl::flat_hash_map<std::uint64_t, std::size_t> shape_indexes_;
   absl::flat_hash_map<std::string_view, std::int64_t> text_fields_;  // 0 after one occurrence.
   std::size_t first_column_ = 0;                                     // Of the current row's shape.
-  std::vector<Field> fields_;
+  // Each field is a FieldPrefix and the significant bytes of its value in the zigzag encoding.
+  std::unique_ptr<char[]> fields_;
+  std::size_t field_bytes_ = 0;
+  std::size_t max_field_bytes_ = 0;
   std::string texts_;
   std::vector<BucketExtent> extents_;
 };

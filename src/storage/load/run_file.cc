@@ -25,6 +25,10 @@ std::uint32_t get_piece_size(const RunPartHeader& header, std::size_t bucket) {
   return bucket < header.piece_sizes.size() ? header.piece_sizes[bucket] : 0;
 }
 
+std::uint64_t count_part_bytes(const RunPartHeader& header) {
+  return std::accumulate(header.piece_sizes.begin(), header.piece_sizes.end(), std::uint64_t{0});
+}
+
 std::uint64_t sum_piece_sizes(std::span<const RunPartHeader> headers, std::size_t bucket) {
   std::uint64_t byte_count = 0;
   for (const RunPartHeader& header : headers) byte_count += get_piece_size(header, bucket);
@@ -52,7 +56,7 @@ struct RunFile::Segment {
 bool is_well_formed(const DeliveredRunPart& part) {
   const std::vector<std::uint32_t>& sizes = part.header.piece_sizes;
   return (sizes.empty() || sizes.size() == kLoadBucketCount) &&
-         std::accumulate(sizes.begin(), sizes.end(), std::uint64_t{0}) == part.bytes.size();
+         count_part_bytes(part.header) == part.bytes.size();
 }
 
 Result<std::shared_ptr<RunFile>> RunFile::open_file(FileSystem& file_system,
@@ -94,6 +98,7 @@ Status RunFile::recover_segments() {
   if (*file_size == 0) return {};
   while (true) {
     Result<SegmentPtr> segment = read_next_segment(*file_size);
+    if (!segment && segment.get_error().code == ErrorCode::kDataLoss) break;
     RETURN_IF_ERROR(segment);
     if (*segment == nullptr) break;
     end_offset_ = (*segment)->get_end_offset();
@@ -221,6 +226,7 @@ Result<LoadedBucket> RunFile::read_pieces(std::span<const SegmentPtr> segments,
 
 Result<OwnedRunPart> RunFile::read_part(const Segment& segment, std::size_t part_index) const {
   OwnedRunPart part{segment.headers[part_index]};
+  part.bytes.reserve(count_part_bytes(part.header));
   const std::span preceding_headers = std::span(segment.headers).first(part_index);
   for (std::size_t bucket = 0; bucket < kLoadBucketCount; ++bucket) {
     const std::size_t size = get_piece_size(part.header, bucket);
@@ -236,13 +242,18 @@ Result<OwnedRunPart> RunFile::read_part(const Segment& segment, std::size_t part
 }
 
 Result<std::vector<OwnedRunPart>> RunFile::read_parts(
-    std::span<const std::uint64_t> excluded_numbers, std::size_t min_bytes) const {
+    std::span<const std::uint64_t> excluded_numbers, std::size_t min_bytes,
+    absl::FunctionRef<bool(std::uint64_t)> may_read) const {
   std::vector<OwnedRunPart> parts;
   std::size_t byte_count = 0;
   for (const SegmentPtr& segment : copy_segments()) {
     for (std::size_t index = 0; index < segment->headers.size(); ++index) {
       if (std::ranges::binary_search(excluded_numbers, segment->headers[index].run.number))
         continue;
+      if (!may_read(count_part_bytes(segment->headers[index]))) {
+        if (!parts.empty()) return parts;
+        return make_error(ErrorCode::kThrottled, "{}: a part does not fit in memory", path_);
+      }
       Result<OwnedRunPart> part = read_part(*segment, index);
       RETURN_IF_ERROR(part);
       byte_count += sizeof(OwnedRunPart) + part->bytes.size();

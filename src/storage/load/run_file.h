@@ -5,6 +5,8 @@
 // Threads: every call blocks on the disk. One thread at a time appends, and any may read.
 #pragma once
 
+#include <absl/functional/function_ref.h>
+
 #include <memory>
 #include <mutex>
 #include <span>
@@ -43,9 +45,11 @@ class RunFile {
   // The reads fail with kDataLoss if a piece is corrupt.
   Result<LoadedBucket> read_bucket(std::size_t bucket) const;
   // Returns the parts whose numbers are not in the ascending `excluded_numbers`, until they have
-  // `min_bytes` together.
-  Result<std::vector<OwnedRunPart>> read_parts(std::span<const std::uint64_t> excluded_numbers,
-                                               std::size_t min_bytes) const;
+  // `min_bytes` together. `may_read` gets the size of each part first; if it refuses, the result
+  // ends there, and is kThrottled instead of empty.
+  Result<std::vector<OwnedRunPart>> read_parts(
+      std::span<const std::uint64_t> excluded_numbers, std::size_t min_bytes,
+      absl::FunctionRef<bool(std::uint64_t)> may_read = [](std::uint64_t) { return true; }) const;
 
  private:
   struct Segment;

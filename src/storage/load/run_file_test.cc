@@ -57,6 +57,19 @@ TEST_F(RunFileTest, ReadsBucketsInRunOrderAndPartsAsWritten) {
   EXPECT_EQ(parts[0].bytes, make_parts({2})[0].bytes);
 }
 
+TEST_F(RunFileTest, ReadsOnlyThePartsThatFitInMemory) {
+  const auto file = open_file();
+  ASSERT_TRUE(file->append_segment(make_parts({1, 2, 3})));
+  std::uint64_t spare_bytes = 2 * make_parts({1})[0].bytes.size();
+  const auto may_read = [&](std::uint64_t byte_count) {
+    if (byte_count > spare_bytes) return false;
+    spare_bytes -= byte_count;
+    return true;
+  };
+  EXPECT_EQ(get_or_throw(file->read_parts({}, SIZE_MAX, may_read)).size(), 2U);
+  EXPECT_EQ(file->read_parts({}, SIZE_MAX, may_read).get_error().code, ErrorCode::kThrottled);
+}
+
 TEST_F(RunFileTest, SegmentOfVersion1IsUnchanged) {
   std::vector<OwnedRunPart> parts{{{{.number = 1, .checksum = 2, .row_count = 3}}}};
   for (std::size_t bucket = 0; bucket < kLoadBucketCount; ++bucket)

@@ -10,6 +10,10 @@ constexpr Duration kPeerChangeDelay = 100ms;
 constexpr Duration kMinRequestTimeout = 1s;
 constexpr Duration kMaxRequestTimeout = 16s;
 constexpr std::size_t kReplyBytes = std::size_t{8} << 20;
+// The part, and its copy in a message whose buffer may double.
+constexpr std::uint64_t kMemoryBytesPerPartByte = 4;
+constexpr std::uint64_t kPartHeaderBytes =
+    sizeof(OwnedRunPart) + kLoadBucketCount * sizeof(std::uint32_t);
 
 }  // namespace
 
@@ -67,14 +71,24 @@ void RunRepair::handle_reply(const RunRepairReply& reply) {
 
 void serve_run_repair(StorageContext& context, std::shared_ptr<RunFile> file, ServerId sender,
                       RunRepairRequest request, Task on_corruption) {
+  // Lasts until the reply is in the send queue.
+  const auto reservation =
+      std::make_shared<MemoryReservation>(context.memory, MemoryConsumer::kBulkLoads);
   run_for_result(
       context.loop, WorkerQueue::kBulk,
-      [file = std::move(file), numbers = std::move(request.stored_numbers)] {
-        return file->read_parts(numbers, kReplyBytes);
+      [file = std::move(file), numbers = std::move(request.stored_numbers), reservation] {
+        return file->read_parts(numbers, kReplyBytes, [&](std::uint64_t byte_count) {
+          return reservation
+              ->reserve_bytes(MemoryPriority::kClosingEpoch,
+                              kMemoryBytesPerPartByte * (byte_count + kPartHeaderBytes))
+              .is_ok();
+        });
       },
-      [&context, sender, id = request.request_id, partition = request.partition,
+      [&context, reservation, sender, id = request.request_id, partition = request.partition,
        on_corruption = std::move(on_corruption)](Result<std::vector<OwnedRunPart>> parts) mutable {
         if (!parts) {
+          // The sender repeats its request. An empty reply would mean that there is no further run.
+          if (parts.get_error().code == ErrorCode::kThrottled) return;
           if (parts.get_error().code != ErrorCode::kDataLoss)
             return context.loop.stop_with_failure(parts.get_error().message);
           spdlog::error("{}", parts.get_error().message);

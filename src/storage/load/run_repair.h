@@ -40,7 +40,7 @@ class RunRepair {
 };
 
 // Replies to `request` from `file`, which is read on a worker. Calls `on_corruption` instead if the
-// file is damaged.
+// file is damaged. Does not reply while no part fits in memory.
 void serve_run_repair(StorageContext& context, std::shared_ptr<RunFile> file, ServerId sender,
                       RunRepairRequest request, Task on_corruption);
 

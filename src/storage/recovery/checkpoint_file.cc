@@ -6,6 +6,7 @@
 #include "base/codec.h"
 #include "format/convert_fields.h"
 #include "format/storage_files.h"
+#include "io/direct_reader.h"
 #include "resources/resource_sampler.h"
 
 namespace epochgraph::storage {
@@ -105,11 +106,12 @@ Status write_checkpoint_file(FileSystem& file_system, const std::string& directo
   return status;
 }
 
-Status CheckpointFileReader::read_header() {
+Status CheckpointFileReader::read_header(AllocationCheck may_allocate) {
   auto file = ChunkFileReader::open_file(file_system_, path_, kCheckpointFormat);
   RETURN_IF_ERROR(file);
   file_ = *std::move(file);
-  file_->begin_sequential_read();
+  if (may_allocate(DirectReader::kBlockCount * DirectReader::kBlockBytes, /*is_first_batch=*/false))
+    file_->begin_sequential_read();
   const Result<std::optional<std::string>> chunk = file_->read_chunk();
   RETURN_IF_ERROR(chunk);
   const auto header = decode_from_string<format::StoredCheckpointHeader>(chunk->value_or(""));
@@ -118,12 +120,14 @@ Status CheckpointFileReader::read_header() {
   return {};
 }
 
-Result<CheckpointFileReader::Step> CheckpointFileReader::read_step() {
-  if (!file_) RETURN_IF_ERROR(read_header());
+Result<CheckpointFileReader::Step> CheckpointFileReader::read_step(AllocationCheck may_allocate) {
+  if (!file_) RETURN_IF_ERROR(read_header(may_allocate));
   Step step;
   for (const std::uint64_t end = file_->get_offset() + kStepBytes;
        file_->get_offset() < end && !step.is_last;) {
-    Result<std::optional<std::string>> batch = file_->read_chunk();
+    Result<std::optional<std::string>> batch = file_->read_chunk(
+        [&](std::uint64_t byte_count) { return may_allocate(byte_count, step.batches.empty()); });
+    if (!batch && batch.get_error().code == ErrorCode::kThrottled) break;
     RETURN_IF_ERROR(batch);
     step.is_last = !*batch;
     if (*batch) step.batches.push_back(**std::move(batch));

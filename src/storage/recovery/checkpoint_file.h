@@ -58,6 +58,8 @@ class CheckpointFileReader {
   static constexpr std::size_t kStepBytes = std::size_t{8} << 20;
 
   struct Step {
+    bool is_refused() const { return batches.empty() && !is_last; }
+
     std::vector<std::string> batches;
     std::uint64_t unread_bytes = 0;
     bool is_last = false;
@@ -67,13 +69,15 @@ class CheckpointFileReader {
   CheckpointFileReader(FileSystem& file_system, std::string path)
       : file_system_(file_system), path_(std::move(path)) {}
 
-  // Reads and verifies the next batches, of about kStepBytes together.
-  Result<Step> read_step();
+  // Reads and verifies the next batches, of about kStepBytes together. The step ends early, and may
+  // be empty, if `may_allocate(byte_count, is_first_batch)` refuses a buffer.
+  using AllocationCheck = absl::FunctionRef<bool(std::uint64_t, bool)>;
+  Result<Step> read_step(AllocationCheck may_allocate = [](std::uint64_t, bool) { return true; });
   // Constant after the first successful read_step.
   const CheckpointHeader& get_header() const { return header_; }
 
  private:
-  Status read_header();
+  Status read_header(AllocationCheck may_allocate);
 
   FileSystem& file_system_;
   std::string path_;

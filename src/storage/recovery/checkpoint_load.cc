@@ -47,7 +47,10 @@ class CheckpointLoad : public std::enable_shared_from_this<CheckpointLoad> {
   void start_tasks() {
     if (!handler_) return;
     if (!is_loading_ && !steps_.empty()) load_step();
-    if (!is_reading_ && !has_read_last_step_ && steps_.size() < kMaxQueuedStepCount) read_step();
+    if (!is_reading_ && !has_read_last_step_ && steps_.size() < kMaxQueuedStepCount &&
+        !(is_loading_ && was_read_refused_)) {
+      read_step();
+    }
     const std::size_t target_count = std::min<std::size_t>(
         kMaxSpareRegionCount, std::min(unread_bytes_, context_.memory_guard.get_spare_bytes() /
                                                           kSpareBytesPerRegionByte) /
@@ -65,13 +68,28 @@ class CheckpointLoad : public std::enable_shared_from_this<CheckpointLoad> {
     is_reading_ = true;
     run_for_result(
         loop_, WorkerQueue::kBulk,
-        [self = shared_from_this()] { return self->reader_.read_step(); },
-        [self = shared_from_this()](Result<CheckpointFileReader::Step> step) {
+        [self = shared_from_this(), is_loader_idle = !is_loading_] {
+          Result<CheckpointFileReader::Step> step =
+              self->reader_.read_step([&](std::uint64_t byte_count, bool is_first_batch) {
+                // Reading ahead leaves the memory between the two floors to the loader.
+                return self->context_.memory.try_charge_bytes(is_loader_idle && is_first_batch
+                                                                  ? MemoryPriority::kClosingEpoch
+                                                                  : MemoryPriority::kDeferrable,
+                                                              byte_count);
+              });
+          if (is_loader_idle && step && step->is_refused()) self->loader_.discard_indexes();
+          return step;
+        },
+        [self = shared_from_this(),
+         was_loader_idle = !is_loading_](Result<CheckpointFileReader::Step> step) {
           if (!step) return self->finish_load(step.get_error());
+          self->was_read_refused_ = step->is_refused();
+          if (self->was_read_refused_ && was_loader_idle)
+            return self->wait_for_memory([self] { self->read_step(); });
           self->is_reading_ = false;
           self->has_read_last_step_ = step->is_last;
           self->unread_bytes_ = step->unread_bytes;
-          self->steps_.push_back(*std::move(step));
+          if (!self->was_read_refused_) self->steps_.push_back(*std::move(step));
           self->start_tasks();
         });
   }
@@ -122,19 +140,19 @@ class CheckpointLoad : public std::enable_shared_from_this<CheckpointLoad> {
         },
         [self = shared_from_this(), step](Result<std::unique_ptr<Partition>> partition) {
           if (!partition) return self->finish_load(partition.get_error());
-          if (!step->batches.empty()) return self->wait_for_memory(step);
+          if (!step->batches.empty())
+            return self->wait_for_memory([self, step] { self->load_batches(step); });
           self->is_loading_ = false;
           if (*partition == nullptr) return self->start_tasks();
           self->finish_load(LoadedCheckpoint{self->reader_.get_header(), *std::move(partition)});
         });
   }
 
-  void wait_for_memory(const std::shared_ptr<CheckpointFileReader::Step>& step) {
+  void wait_for_memory(Task retry) {
     if (!handler_) return;
     context_.waits.record_wait(WaitingWork::kCheckpointLoad);
     on_wait_();
-    loop_.start_timer(kMemoryRetryDelay,
-                      [self = shared_from_this(), step] { self->load_batches(step); });
+    loop_.start_timer(kMemoryRetryDelay, std::move(retry));
   }
 
   void finish_load(Result<LoadedCheckpoint> result) {
@@ -153,6 +171,7 @@ class CheckpointLoad : public std::enable_shared_from_this<CheckpointLoad> {
   std::size_t region_task_count_ = 0;
   std::size_t loader_region_count_ = 0;  // Those that the running step is expected to leave.
   bool is_reading_ = false;
+  bool was_read_refused_ = false;  // The last read had no memory for any batch.
   bool is_loading_ = false;
   bool has_read_last_step_ = false;
 };

@@ -222,3 +222,14 @@ def test_graph_equals_that_of_the_log(start_cluster, schema):
             for client in (share.client, logged)
         )
         assert loaded_rows == logged_rows
+
+
+def test_values_that_no_event_can_carry_are_refused(start_cluster):
+    schema = {"nodes": {"Card": {"id": "int", "props": {"blocked": "bool", "note": "string"}}}}
+    share = begin_load(start_cluster(partitions=1, replicas=1, sequencers=1, gateways=1), schema)
+    for properties in ({"blocked": 2}, {"note": "x" * ((8 << 20) + 1)}):
+        assert share.post_run(0, [upsert_node(("Card", 1), **properties)]).status == 400
+    share.post_run(0, [upsert_node(("Card", 1), blocked=True)]).get_success_body()
+    share.finish_share().get_success_body()
+    positions = encode_varints(1) + encode_bytes(b"payments") + encode_varints(2**63)
+    assert "largest seq" in str(share.send_request("POST", "/commit", positions).body)

@@ -1,6 +1,7 @@
 #include "api/http/routes/load_routes.h"
 
 #include <array>
+#include <limits>
 
 #include "api/http/routes/binary_body.h"
 #include "api/http/routes/command_parameters.h"
@@ -94,8 +95,13 @@ Status commit_load(LoadCall& call) {
                       "a commit has {} positions, at most {} are allowed", commit->positions.size(),
                       kMaxLoadPositionCount);
   }
-  for (const StreamPosition& position : commit->positions)
+  for (const StreamPosition& position : commit->positions) {
     RETURN_IF_ERROR(call.check_stream(position.stream));
+    constexpr std::uint64_t kMaxSeq = std::numeric_limits<std::int64_t>::max();
+    if (call.is_restore || position.position <= kMaxSeq) continue;
+    return make_error(ErrorCode::kInvalidRequest, "the position {} exceeds the largest seq, {}",
+                      position.position, kMaxSeq);
+  }
   call.loads.commit_load(*commit, call.client, call.make_callback<LoadStatus>());
   return {};
 }
