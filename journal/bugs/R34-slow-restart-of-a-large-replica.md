@@ -1,0 +1,11 @@
+# R34: a large replica restarts in more than 20 s (open)
+
+**Found in** the project's records. No new fix was tried.
+
+**Symptom.** A replica with 416 million edges took 26 to 54 s, and would take about 75 s with its longest WAL.
+
+**Cause.** It loads a checkpoint of 28 GB, and keeps [a longer WAL](../design/checkpoint-write-ratio.md) to bound the checkpoints' writes.
+
+**Suggested fix.** Incremental checkpoints.
+
+**Test.** None.
