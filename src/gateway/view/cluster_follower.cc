@@ -25,7 +25,7 @@ ClusterFollower::ClusterFollower(const ServerContext& context, const GatewaySett
 void ClusterFollower::start() {
   Messenger& messenger = context_.messenger;
   messenger.register_handler<FeedUpdate>([this](ServerId sender, FeedUpdate&& update) {
-    if (sender != feed_member_) return context_.messenger.send_message(sender, kFeedCancellation);
+    if (sender != feed_member_) context_.messenger.send_message(sender, kFeedCancellation);
     handle_feed_update(std::move(update));
   });
   messenger.register_handler<FreshnessReply>(
@@ -198,6 +198,7 @@ void ClusterFollower::subscribe_to_next_member() {
 }
 
 void ClusterFollower::subscribe_to_feed(ServerId member) {
+  if (feed_member_) abandoned_subscriptions_.add_id(subscription_id_);
   feed_member_ = member;
   is_feed_connected_ = true;
   feed_progress_time_ = context_.loop.get_time();
@@ -208,11 +209,17 @@ void ClusterFollower::subscribe_to_feed(ServerId member) {
 }
 
 void ClusterFollower::handle_feed_update(FeedUpdate update) {
-  if (update.subscription_id != subscription_id_) return;
+  const bool is_late = update.subscription_id != subscription_id_;
+  if (is_late && !abandoned_subscriptions_.contains_id(update.subscription_id)) return;
+  // The current subscription sends only the changes of its own member's view.
+  if (is_late) update.health.reset();
   const LeaderHint hint = update.hint;
   const Epoch previous_newest_epoch = timeline_.get_newest_epoch();
   timeline_.retain_positions_from(publisher_.find_min_horizon());
-  if (!apply_feed_update(std::move(update))) return subscribe_to_feed(*feed_member_);
+  if (!apply_feed_update(std::move(update))) {
+    if (!is_late) subscribe_to_feed(*feed_member_);
+    return;
+  }
   if (timeline_.get_newest_epoch() > previous_newest_epoch)
     feed_progress_time_ = context_.loop.get_time();
   apply_hint(hint);

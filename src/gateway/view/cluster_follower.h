@@ -11,6 +11,7 @@
 #include "gateway/view/epoch_timeline.h"
 #include "gateway/view/relay_selector.h"
 #include "gateway/view/uncommitted_epoch.h"
+#include "rpc/abandoned_subscriptions.h"
 #include "rpc/relay_messages.h"
 
 namespace epochgraph {
@@ -124,6 +125,7 @@ class ClusterFollower {
   std::optional<ServerId> feed_member_;
   bool is_feed_connected_ = false;
   std::uint64_t subscription_id_ = 0;
+  AbandonedSubscriptions abandoned_subscriptions_;
   MonotonicTime feed_progress_time_;
 };
 

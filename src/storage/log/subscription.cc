@@ -120,6 +120,7 @@ void Subscription::switch_to_next_member() {
     return;
   }
   ++context_.metrics.sequencer_switch_count;
+  abandoned_links_.add_id(link_.id);
   close_link(link_);
   if (trial_link_) close_link(*std::exchange(trial_link_, std::nullopt));
   link_ = open_link(get_next_member(link_.member));
@@ -273,6 +274,7 @@ void Subscription::handle_timer() {
       ++local_timeout_count_ <= kMaxLocalTimeouts) {
     // The member is probably waiting for an election, and the next one may be in a lost site.
     if (trial_link_) close_link(*std::exchange(trial_link_, std::nullopt));
+    abandoned_links_.add_id(link_.id);
     reopen_link();
     last_activity_time_ = now;
     last_trial_time_ = now - kMinTrialInterval;
@@ -314,6 +316,13 @@ void Subscription::handle_part(const SlicePart& part) {
   partial.slices.back().second += part.records;
 }
 
+bool Subscription::can_accept_late_delivery(const EpochDelivery& delivery) const {
+  return !is_paused_ && delivery.part_count == 0 && link_.partial_epoch.part_count == 0 &&
+         !delivery.epochs.empty() && delivery.epochs.front().previous.epoch <= position_.epoch &&
+         delivery.epochs.back().position.epoch > position_.epoch &&
+         abandoned_links_.contains_id(delivery.subscription_id);
+}
+
 void Subscription::handle_delivery(EpochDelivery& delivery) {
   if (is_closed_) return;
   if (trial_link_ && delivery.subscription_id == trial_link_->id) {
@@ -323,12 +332,13 @@ void Subscription::handle_delivery(EpochDelivery& delivery) {
     link_ = *std::exchange(trial_link_, std::nullopt);
     last_activity_time_ = context_.loop.get_time();
   }
-  if (delivery.subscription_id != link_.id) return;
+  const bool is_late = delivery.subscription_id != link_.id;
+  if (is_late && !can_accept_late_delivery(delivery)) return;
 
   dependencies_.replica_set.record_cluster_epochs(delivery.closed_epoch, delivery.horizon);
   dependencies_.replica_set.record_committed_epoch(delivery.committed_epoch);
   member_closed_epoch_ = delivery.closed_epoch;
-  link_.leader = delivery.leader.value;
+  if (!is_late) link_.leader = delivery.leader.value;
   bool needs_sync = false;
   for (DeliveredEpoch& epoch : delivery.epochs) {
     if (epoch.position.epoch <= position_.epoch) continue;

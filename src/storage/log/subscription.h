@@ -12,6 +12,7 @@
 #include <utility>
 #include <vector>
 
+#include "rpc/abandoned_subscriptions.h"
 #include "storage/hosting_catalog.h"
 #include "storage/log/epoch_applier.h"
 #include "storage/log/report_receivers.h"
@@ -105,6 +106,8 @@ class Subscription {
   // True if bytes of an incomplete message have arrived from the link's member within the timeout.
   bool is_receiving(const MemberLink& link) const;
   void handle_timer();
+  // True if `delivery` answers a link that has timed out, and continues `position_`.
+  bool can_accept_late_delivery(const EpochDelivery& delivery) const;
   // Returns false, and ends the link, if the WAL record of `epoch` would take the disk space of the
   // next checkpoints, unless the epoch cannot close without this server.
   bool try_charge_disk(Epoch epoch, std::uint64_t epoch_bytes, const EpochDelivery& delivery);
@@ -150,6 +153,7 @@ class Subscription {
 
   MemberLink link_;
   std::optional<MemberLink> trial_link_;
+  AbandonedSubscriptions abandoned_links_;
   ServerId last_trial_member_;
   MonotonicTime last_trial_time_;
   MonotonicTime last_activity_time_;
