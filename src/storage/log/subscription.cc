@@ -20,6 +20,8 @@ constexpr Duration kMinTrialInterval = 100ms;
 // A member of the own site is left only after this many further timeouts, or for a trial that wins.
 constexpr int kMaxLocalTimeouts = 3;
 constexpr Duration kPreferredMemberRetryInterval = 10s;
+// For a preferred member that has won a trial and lagged again, as one with a slow link does.
+constexpr Duration kLaggingMemberRetryInterval = 60s;
 // For the applier and for the WAL's queue. The frame of a small epoch is a third one.
 constexpr std::uint64_t kCopiesPerEpoch = 2;
 
@@ -162,13 +164,35 @@ void Subscription::start_trial(ServerId member) {
 }
 
 void Subscription::suspect_member() {
-  if (is_closed_ || trial_link_ || !unconsumed_epochs_.empty() || is_paused_) return;
-  // A trial cannot take over an epoch that arrives in parts.
-  if (link_.partial_epoch.part_count > 0) return;
+  if (unconsumed_epochs_.empty()) try_next_member();
+}
+
+void Subscription::try_next_member() {
+  if (is_closed_ || trial_link_ || is_paused_ || link_.partial_epoch.part_count > 0) return;
   if (context_.loop.get_time() - last_trial_time_ < kMinTrialInterval) return;
   ServerId member = get_next_member(last_trial_member_);
   if (member == link_.member) member = get_next_member(member);
   if (member != link_.member) start_trial(member);
+}
+
+std::uint64_t Subscription::count_unconsumed_bytes() const {
+  std::uint64_t byte_count = 0;
+  for (const UnconsumedEpoch& epoch : unconsumed_epochs_) byte_count += epoch.record_bytes;
+  return byte_count;
+}
+
+bool Subscription::check_delivery_lag(const EpochDelivery& delivery) {
+  const MonotonicTime now = context_.loop.get_time();
+  if (delivery.epochs.empty() ||
+      !lag_monitor_.record_delivery(delivery.epochs.back().timestamp, now) ||
+      count_unconsumed_bytes() >= kWindowBytes / 4) {
+    return false;
+  }
+  if (link_.member == dependencies_.hosting.get_preferred_sequencer() &&
+      now < trial_win_time_ + kPreferredMemberRetryInterval) {
+    min_return_time_ = now + kLaggingMemberRetryInterval;
+  }
+  return true;
 }
 
 bool Subscription::is_receiving(const MemberLink& link) const {
@@ -287,7 +311,7 @@ void Subscription::handle_timer() {
       close_link(*std::exchange(trial_link_, std::nullopt));
     }
   } else if (const ServerId preferred = dependencies_.hosting.get_preferred_sequencer();
-             is_caught_up_ && link_.member != preferred &&
+             is_caught_up_ && link_.member != preferred && now >= min_return_time_ &&
              now - last_trial_time_ >= kPreferredMemberRetryInterval) {
     start_trial(preferred);
   }
@@ -330,7 +354,7 @@ void Subscription::handle_delivery(EpochDelivery& delivery) {
     ++context_.metrics.sequencer_switch_count;
     close_link(link_);
     link_ = *std::exchange(trial_link_, std::nullopt);
-    last_activity_time_ = context_.loop.get_time();
+    last_activity_time_ = trial_win_time_ = context_.loop.get_time();
   }
   const bool is_late = delivery.subscription_id != link_.id;
   if (is_late && !can_accept_late_delivery(delivery)) return;
@@ -339,6 +363,7 @@ void Subscription::handle_delivery(EpochDelivery& delivery) {
   dependencies_.replica_set.record_committed_epoch(delivery.committed_epoch);
   member_closed_epoch_ = delivery.closed_epoch;
   if (!is_late) link_.leader = delivery.leader.value;
+  const bool is_lagging = !is_late && check_delivery_lag(delivery);
   bool needs_sync = false;
   for (DeliveredEpoch& epoch : delivery.epochs) {
     if (epoch.position.epoch <= position_.epoch) continue;
@@ -369,6 +394,7 @@ void Subscription::handle_delivery(EpochDelivery& delivery) {
     local_timeout_count_ = 0;
     oldest_refused_position_.reset();
   }
+  if (is_lagging) try_next_member();
   if (needs_sync) dependencies_.wal.request_sync();
   if (is_buffering_) {
     drain_buffer();
@@ -438,8 +464,7 @@ void Subscription::drain_buffer() {
     return dependencies_.events.handle_progress();
   }
   if (!has_replica) return;
-  std::uint64_t unconsumed_bytes = 0;
-  for (const UnconsumedEpoch& epoch : unconsumed_epochs_) unconsumed_bytes += epoch.record_bytes;
+  std::uint64_t unconsumed_bytes = count_unconsumed_bytes();
   while (unconsumed_bytes < kWindowBytes) {
     std::optional<std::string> record = buffered_records_->try_pop_record();
     if (!record) break;

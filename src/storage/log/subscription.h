@@ -14,6 +14,7 @@
 
 #include "rpc/abandoned_subscriptions.h"
 #include "storage/hosting_catalog.h"
+#include "storage/log/delivery_lag_monitor.h"
 #include "storage/log/epoch_applier.h"
 #include "storage/log/report_receivers.h"
 #include "storage/log/wal_appender.h"
@@ -103,6 +104,12 @@ class Subscription {
   ServerId get_next_member(ServerId member) const;
   void switch_to_next_member();
   void start_trial(ServerId member);
+  // Unless a trial is running, or an epoch is arriving in parts, which a trial cannot take over.
+  void try_next_member();
+  // Call before the epochs of `delivery` are accepted. True if they are late through no fault of
+  // this server's apply and WAL, and a trial is due.
+  bool check_delivery_lag(const EpochDelivery& delivery);
+  std::uint64_t count_unconsumed_bytes() const;
   // True if bytes of an incomplete message have arrived from the link's member within the timeout.
   bool is_receiving(const MemberLink& link) const;
   void handle_timer();
@@ -157,6 +164,9 @@ class Subscription {
   ServerId last_trial_member_;
   MonotonicTime last_trial_time_;
   MonotonicTime last_activity_time_;
+  DeliveryLagMonitor lag_monitor_{context_.loop.get_time(), context_.loop.get_wall_time()};
+  MonotonicTime trial_win_time_ = MonotonicTime::min();
+  MonotonicTime min_return_time_ = MonotonicTime::min();  // To the preferred member.
   // Both count from the last accepted epoch.
   std::size_t failed_member_count_ = 0;
   int local_timeout_count_ = 0;  // Since the last epoch.
