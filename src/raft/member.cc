@@ -95,7 +95,7 @@ void Member::handle_connection_loss(ServerId peer) {
 
 void Member::withdraw_candidacy() {
   has_withdrawn_ = true;
-  campaign_.reset();
+  end_campaigns();
   if (!is_leader()) return;
   // The successor wins only if its log is as long as that of each voter.
   replicator_->append_messages(get_leader_state(), now_, messages_);
@@ -209,7 +209,7 @@ bool Member::set_recorded_nonces(NonceHistory nonces) {
   continued_nonce_.reset();
   is_recovering_ = true;
   follower_.rejoin_index = 0;
-  campaign_.reset();
+  end_campaigns();
   return true;
 }
 
@@ -272,7 +272,7 @@ void Member::adopt_term(Term term) {
   is_hard_state_dirty_ = true;
   if (is_leader()) reset_election_deadline();
   replicator_.reset();
-  campaign_.reset();
+  end_campaigns();
   leader_.reset();
   follower_ = {};
 }

@@ -213,13 +213,14 @@ class Member {
   Duration draw_delay(Duration minimum, Duration spread);
   void reset_election_deadline();
   bool has_current_nonces() const;
-  bool has_won_campaign();
+  bool has_won_campaign(Campaign& campaign);
+  void end_campaigns();
   void forget_leader();
   bool may_campaign() const;
   // Records a pre-vote of `candidate`. Returns false if delay_trusted_votes forbids supporting it.
   bool record_pre_vote(Incarnation candidate);
   void start_campaign(bool is_pre_vote);
-  void record_vote(ServerId voter, const MessageHeader& header);
+  void record_vote(Campaign& campaign, ServerId voter, const MessageHeader& header);
   void process_message(ServerId sender, const VoteRequest& request);
   void process_message(ServerId sender, const VoteReply& reply);
   void process_message(ServerId sender, const Resignation& resignation);
@@ -278,6 +279,8 @@ class Member {
   MonotonicTime election_deadline_;
   unsigned failed_election_count_ = 0;
   std::optional<Campaign> campaign_;
+  // This term's election after its timeout. It can still be won, until a pre-vote succeeds.
+  std::optional<Campaign> overdue_election_;
   FollowerState follower_;
   std::optional<Replicator> replicator_;
   UplinkMonitor uplink_monitor_{options_};

@@ -78,6 +78,7 @@ bool Member::record_pre_vote(Incarnation candidate) {
 
 void Member::start_campaign(bool is_pre_vote) {
   leader_.reset();
+  if (is_pre_vote && campaign_ && !campaign_->is_pre_vote) overdue_election_ = campaign_;
   Campaign campaign{.is_pre_vote = is_pre_vote};
   if (!is_pre_vote && campaign_) campaign.nonces = campaign_->nonces;
   if (is_pre_vote) {
@@ -104,7 +105,7 @@ void Member::start_campaign(bool is_pre_vote) {
                                     log_.get_last_term()});
   }
   if (is_pre_vote) {
-    if (record_pre_vote(self_)) record_vote(self_.member, get_header());
+    if (record_pre_vote(self_)) record_vote(*campaign_, self_.member, get_header());
   } else {
     votes_after_next_write_.push_back(
         {self_.member,
@@ -121,8 +122,13 @@ bool Member::may_lack_committed_entries(absl::FunctionRef<bool(ServerId)> is_pre
          std::ssize(log_.get_voters());
 }
 
-bool Member::has_won_campaign() {
-  std::map<ServerId, Support>& votes = campaign_->votes;
+void Member::end_campaigns() {
+  campaign_.reset();
+  overdue_election_.reset();
+}
+
+bool Member::has_won_campaign(Campaign& campaign) {
+  std::map<ServerId, Support>& votes = campaign.votes;
   // The candidate's own vote arrives once its term is durable.
   if (votes[self_.member] == Support::kNone ||
       !has_quorum([&](ServerId member) { return votes[member]; })) {
@@ -130,7 +136,7 @@ bool Member::has_won_campaign() {
   }
   const auto is_active = [&](ServerId member) { return votes[member] == Support::kActive; };
   const auto has_voted = [&](ServerId member) { return votes[member] != Support::kNone; };
-  if (!campaign_->is_pre_vote) return true;
+  if (!campaign.is_pre_vote) return true;
   if (restriction_ == CampaignRestriction::kNoElection ||
       (restriction_ == CampaignRestriction::kAllVoters &&
        !std::ranges::all_of(log_.get_voters(), has_voted))) {
@@ -148,25 +154,24 @@ bool Member::has_won_campaign() {
          std::ranges::all_of(list_required_non_voters(), has_voted);
 }
 
-void Member::record_vote(ServerId voter, const MessageHeader& header) {
-  if (!campaign_) return;
-  if (campaign_->is_pre_vote) campaign_->nonces[voter] = header.nonce;
-  const auto known = campaign_->nonces.find(voter);
+void Member::record_vote(Campaign& campaign, ServerId voter, const MessageHeader& header) {
+  if (campaign.is_pre_vote) campaign.nonces[voter] = header.nonce;
+  const auto known = campaign.nonces.find(voter);
   const bool is_recovering =
       header.is_recovering ||
       (voter != self_.member &&
        (!has_current_nonces() || members_.may_be_superseded({voter, header.nonce})));
-  if (is_recovering && (known == campaign_->nonces.end() || known->second != header.nonce)) {
+  if (is_recovering && (known == campaign.nonces.end() || known->second != header.nonce)) {
     return;
   }
-  std::map<ServerId, Support>& votes = campaign_->votes;
+  std::map<ServerId, Support>& votes = campaign.votes;
   votes[voter] = std::max(votes[voter], to_support(true, is_recovering));
-  if (!has_won_campaign()) return;
-  if (campaign_->is_pre_vote) {
+  if (!has_won_campaign(campaign)) return;
+  if (campaign.is_pre_vote) {
     start_campaign(false);
     return;
   }
-  campaign_.reset();
+  end_campaigns();
   failed_election_count_ = 0;
   leader_ = self_.member;
   replicator_.emplace(log_, options_, members_, self_, has_current_nonces());
@@ -191,8 +196,11 @@ void Member::process_message(ServerId sender, const VoteRequest& request) {
   if (request.is_pre_vote) {
     const bool has_live_leader =
         is_leader() || (leader_ && now_ - leader_contact_time_ < options_.election_timeout * 3 / 4);
-    reply.is_granted =
-        record_pre_vote({sender, request.header.nonce}) && is_eligible && !has_live_leader;
+    // A further term would void the vote, however slow the disk is.
+    const bool is_storing_vote =
+        !votes_after_next_write_.empty() || !votes_after_current_write_.empty();
+    reply.is_granted = record_pre_vote({sender, request.header.nonce}) && is_eligible &&
+                       !has_live_leader && !is_storing_vote;
     if (!has_live_leader && candidate_log < own_log && !is_small_group_learner)
       has_refused_candidate_ = true;
     if (reply.is_granted && (!campaign_ || candidate_log > own_log || sender < self_.member)) {
@@ -223,8 +231,13 @@ void Member::process_message(ServerId sender, const VoteReply& reply) {
   } else {
     lost_log_members_.erase(sender);
   }
-  if (campaign_ && reply.is_granted && reply.is_pre_vote == campaign_->is_pre_vote)
-    record_vote(sender, reply.header);
+  if (!reply.is_granted) return;
+  if (campaign_ && reply.is_pre_vote == campaign_->is_pre_vote) {
+    record_vote(*campaign_, sender, reply.header);
+  } else if (overdue_election_ && !reply.is_pre_vote &&
+             restriction_ != CampaignRestriction::kNoElection) {
+    record_vote(*overdue_election_, sender, reply.header);
+  }
 }
 
 void Member::process_message(ServerId sender, const Resignation& resignation) {

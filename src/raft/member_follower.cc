@@ -21,7 +21,7 @@ bool Member::accept_leader(ServerId sender, const MessageHeader& header) {
   }
   // A resignation overtakes queued entries, which must not delay the election.
   if (follower_.has_leader_resigned) return false;
-  campaign_.reset();
+  end_campaigns();
   failed_election_count_ = 0;
   has_refused_candidate_ = false;
   is_trusted_ = false;

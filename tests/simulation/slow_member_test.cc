@@ -1,6 +1,4 @@
-// Expected failures: a sequencer with a slow link or a slow disk, beside one crashed server.
-#include <gtest/gtest-spi.h>
-
+// Sequencers with slow links or a slow disk.
 #include "model/schema_json.h"
 #include "tests/simulation/cluster_test_fixture.h"
 
@@ -39,6 +37,13 @@ class SlowMemberTest : public ClusterTestFixture {
     return (seq - static_cast<std::int64_t>(fetch_status().streams.at(0).acknowledged_seq)) * 10ms;
   }
 
+  bool ingest_event(Duration timeout) {
+    const std::string line = format_event_line({false, {ElementKind::kAccount, 1}}, 1);
+    return static_cast<bool>(wait_for_result<Result<StreamProgress>>([&](auto callback) {
+      get_gateway().ingest_events({"s", line, IngestWait::kAcknowledged, timeout}, callback);
+    }));
+  }
+
   ServerId leader;
   std::vector<ServerId> followers = sequencers;
 };
@@ -47,8 +52,18 @@ class SlowMemberTest : public ClusterTestFixture {
 TEST_F(SlowMemberTest, StorageServerLeavesAFollowerWithASlowLink) {
   cluster.destroy_server(get_subscriber(followers[0]));
   simulator.network.set_bandwidth(followers[1], 500'000);
-  const std::int64_t lag_ms = measure_ingestion_lag() / 1ms;
-  EXPECT_NONFATAL_FAILURE(EXPECT_LT(lag_ms, 3000), "lag_ms");
+  EXPECT_LT(measure_ingestion_lag() / 1ms, 3000);
+}
+
+// The follower's own log lags, so its deliveries show no newer epoch.
+TEST_F(SlowMemberTest, StorageServerLeavesAFollowerThatFallsBehind) {
+  cluster.destroy_server(get_subscriber(followers[0]));
+  const Duration start_time = simulator.scheduler.get_elapsed_time();
+  simulator.network.get_link_delay = [=, this](ServerId sender, ServerId receiver) -> Duration {
+    if (sender != leader || receiver != followers[1]) return {};
+    return (simulator.scheduler.get_elapsed_time() - start_time) / 2;
+  };
+  EXPECT_LT(measure_ingestion_lag() / 1ms, 3000);
 }
 
 TEST_F(SlowMemberTest, StorageServerLeavesAFollowerThatIsDown) {
@@ -62,9 +77,18 @@ TEST_F(SlowMemberTest, ElectionEndsAlthoughANeededVoterHasASlowDisk) {
   MachineConditions& conditions = simulator.get_server(followers[0]).conditions;
   conditions.min_disk_latency = conditions.max_disk_latency = 4s;
   cluster.destroy_server(leader);
-  const bool has_leader =
-      simulator.scheduler.run_until([&] { return !cluster.get_leaders().empty(); }, 100s);
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(has_leader), "has_leader");
+  ASSERT_TRUE(simulator.scheduler.run_until([&] { return !cluster.get_leaders().empty(); }, 10s));
+  EXPECT_TRUE(ingest_event(60s));
+}
+
+// CRASH-290. Each answer to a subscription arrives after the subscriber's timeout.
+TEST_F(SlowMemberTest, SubscribersAcceptLateAnswers) {
+  simulator.network.get_link_delay = [&](ServerId sender, ServerId receiver) -> Duration {
+    const auto is_member = [&](ServerId id) { return std::ranges::count(sequencers, id) != 0; };
+    return is_member(sender) && !is_member(receiver) ? 1500ms : 0ms;
+  };
+  run_for(5s);
+  EXPECT_TRUE(ingest_event(20s));
 }
 
 }  // namespace
