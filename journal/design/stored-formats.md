@@ -146,6 +146,7 @@ None is written below that version.
 | Messages about slow machines | `DelayProbe` and `DelayProbeReply` |
 | Messages | The condition of `SubmitCommand`; `recorded_closed_epoch` in the reply to a probe; `uncommitted_epoch` in a `ReadinessAnnouncement`, a probe and its reply; `location_vote` in `MemberHeadroom` |
 | Messages of storage nodes | `kUnpacedCheckpointAtClosedEpoch` in a `TransferRequest`; `disk_amplification` in `NeighborClaims` |
+| Messages between sequencers | `ancestry` in `PeerUpdate` |
 | Replicated values | Bounded relative deadlines of suppressions (`src/model/suppression.cc`) |
 
 Two metadata keys are also written at version 4, because 0.3.0 ignores them: `source/caught-up-time/NAME`, and `clock/upgrade-time-v1` (`src/rpc/metadata/upgrade_time.h`).

@@ -26,8 +26,8 @@ Member::Member(Incarnation self, StoredState stored, const Options& options, Mon
   durable_state_ = describe_stored_state();
   if (const auto& record = stored.restart_record;
       record && record->is_satisfied_by(hard_state_, log_)) {
-    self_.nonce = continue_lineage(record->nonce, random_());
-    continued_nonce_ = record->nonce;
+    // The override begins a new lineage, because the log may supersede that of the record.
+    if (!stored.is_trusted) continue_record(*record);
     is_recovering_ = false;
     commit_index_ = std::max(commit_index_, record->commit_index);
   }
@@ -40,6 +40,19 @@ Member::Member(Incarnation self, StoredState stored, const Options& options, Mon
   }
   if (hard_state_.term < log_.get_last_term()) adopt_term(log_.get_last_term());
   forget_leader();
+}
+
+void Member::continue_record(const RestartRecord& record) {
+  continued_nonce_ = record.nonce;
+  predecessors_ = record.unrecorded_nonces.value.value_or(std::vector<std::uint64_t>());
+  do {
+    self_.nonce = continue_lineage(record.nonce, random_());
+  } while (std::ranges::count(predecessors_, self_.nonce) != 0);
+}
+
+std::optional<StartAncestry> Member::get_ancestry() const {
+  if (predecessors_.empty()) return std::nullopt;
+  return StartAncestry{self_.nonce, predecessors_};
 }
 
 void Member::check_timeouts() {
@@ -117,6 +130,11 @@ RestartRecord Member::get_restart_record() const {
   // An unrecorded start must not advance the restart count: a machine with rolled-back memory
   // could otherwise pass the recorded count by restarting.
   record.nonce = is_recorded ? self_.nonce : continued_nonce_.value_or(self_.nonce);
+  if (!is_recorded && continued_nonce_) {
+    std::vector<std::uint64_t>& nonces = record.unrecorded_nonces.value.emplace(predecessors_);
+    nonces.push_back(self_.nonce);
+    if (nonces.size() > kMaxPredecessorCount) nonces.erase(nonces.begin());
+  }
   record.commit_index = std::min(commit_index_, durable_index_);
   return record;
 }
@@ -207,6 +225,7 @@ bool Member::set_recorded_nonces(NonceHistory nonces) {
   if (is_leader()) resign_leadership("a later start has superseded it");
   self_.nonce = begin_lineage(random_());
   continued_nonce_.reset();
+  predecessors_.clear();
   is_recovering_ = true;
   follower_.rejoin_index = 0;
   end_campaigns();

@@ -143,6 +143,14 @@ class Member {
   // Replaces the nonces that the state machine has recorded. If they supersede this incarnation,
   // the member starts another, as recovering, and returns true.
   bool set_recorded_nonces(NonceHistory nonces);
+  // Empty unless this incarnation has predecessors. A driver that passes it to the other members
+  // also passes it to this one, before it sets the recorded nonces.
+  std::optional<StartAncestry> get_ancestry() const;
+  void record_ancestry(ServerId member, StartAncestry ancestry) {
+    members_.ancestries[member] = std::move(ancestry);
+  }
+  // True if the log supersedes the incarnation that has cast the last vote of `member`.
+  bool has_superseded_vote(ServerId member) const;
   // Those in the rest of the log. Call before the votes of a campaign arrive.
   void set_unapplied_nonces(NonceHistory nonces) { members_.unapplied_nonces = std::move(nonces); }
   // A driver that records nonces calls this at the start, and after it has applied entries.
@@ -193,6 +201,7 @@ class Member {
   };
 
   // member.cc
+  void continue_record(const RestartRecord& record);
   void check_indexes() const;
   MessageHeader get_header() const { return {hard_state_.term, self_.nonce, is_recovering_}; }
   bool has_lost_log() const { return lost_log_members_.contains(self_.member); }
@@ -240,6 +249,7 @@ class Member {
   Incarnation self_;
   // The recorded nonce whose restart record this incarnation continues.
   std::optional<std::uint64_t> continued_nonce_;
+  std::vector<std::uint64_t> predecessors_;  // See StartAncestry.
   const Options options_;
   std::mt19937_64 random_;
   MonotonicTime now_;
@@ -263,6 +273,7 @@ class Member {
       pre_vote_series_;  // By candidate, while is_trusted_log_unproven_.
   // The members whose last vote had VoteReply::has_lost_log, and this one while it would.
   std::set<ServerId> lost_log_members_;
+  std::map<ServerId, std::uint64_t> voter_nonces_;  // Of each member's last VoteReply.
   bool requires_intact_logs_ = false;
   MonotonicTime candidate_log_time_ = MonotonicTime::min();
   CampaignRestriction restriction_ = CampaignRestriction::kNone;

@@ -63,6 +63,11 @@ bool Member::has_current_nonces() const {
   return !members_.applied_index || (!is_recovering_ && *members_.applied_index >= commit_index_);
 }
 
+bool Member::has_superseded_vote(ServerId member) const {
+  const auto found = voter_nonces_.find(member);
+  return found != voter_nonces_.end() && members_.may_be_superseded({member, found->second});
+}
+
 bool Member::record_pre_vote(Incarnation candidate) {
   if (!is_trusted_log_unproven_) return true;
   const auto [entry, is_first] = pre_vote_series_.try_emplace(candidate.member);
@@ -173,6 +178,7 @@ void Member::record_vote(Campaign& campaign, ServerId voter, const MessageHeader
   }
   end_campaigns();
   failed_election_count_ = 0;
+  voter_nonces_.clear();
   leader_ = self_.member;
   replicator_.emplace(log_, options_, members_, self_, has_current_nonces());
   update_followers();
@@ -226,6 +232,7 @@ void Member::process_message(ServerId sender, const VoteRequest& request) {
 
 void Member::process_message(ServerId sender, const VoteReply& reply) {
   if (reply.request_term != hard_state_.term || reply.request_nonce != self_.nonce) return;
+  voter_nonces_[sender] = reply.header.nonce;
   if (reply.has_lost_log) {
     lost_log_members_.insert(sender);
   } else {

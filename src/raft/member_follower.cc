@@ -23,6 +23,7 @@ bool Member::accept_leader(ServerId sender, const MessageHeader& header) {
   if (follower_.has_leader_resigned) return false;
   end_campaigns();
   failed_election_count_ = 0;
+  voter_nonces_.clear();
   has_refused_candidate_ = false;
   is_trusted_ = false;
   if (is_on_other_host(sender)) members_.ignores_failure_domains = false;

@@ -47,14 +47,21 @@ struct MemberTable {
   bool may_be_superseded(const Incarnation& incarnation) const {
     return is_superseded(incarnation) || is_superseded_in(unapplied_nonces, incarnation);
   }
-  static bool is_superseded_in(const NonceHistory& history, const Incarnation& incarnation) {
+  bool is_superseded_in(const NonceHistory& history, const Incarnation& incarnation) const {
     const auto found = history.find(incarnation.member);
     if (found == history.end() || found->second.back() == incarnation.nonce) return false;
     const std::uint64_t lineage = get_lineage(incarnation.nonce);
     if (const std::uint64_t latest = found->second.back(); get_lineage(latest) == lineage) {
-      return get_restart_count(latest) >= get_restart_count(incarnation.nonce);
+      if (get_restart_count(latest) < get_restart_count(incarnation.nonce)) return false;
+      return !is_predecessor(latest, incarnation) ||
+             std::ranges::count(found->second, incarnation.nonce) != 0;
     }
     return std::ranges::count(found->second, lineage, get_lineage) != 0;
+  }
+  bool is_predecessor(std::uint64_t nonce, const Incarnation& incarnation) const {
+    const auto found = ancestries.find(incarnation.member);
+    return found != ancestries.end() && found->second.nonce == incarnation.nonce &&
+           std::ranges::count(found->second.predecessors, nonce) != 0;
   }
 
   const FailureDomains& get_quorum_domains() const {
@@ -110,6 +117,7 @@ struct MemberTable {
   // The records after the applied index, as of the last election. A leader drops them once it has
   // applied its first entry.
   NonceHistory unapplied_nonces;
+  std::map<ServerId, StartAncestry> ancestries;  // The last that each member has presented.
 };
 
 }  // namespace epochgraph::raft

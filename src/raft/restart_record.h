@@ -4,7 +4,9 @@
 #pragma once
 
 #include <cstdint>
+#include <vector>
 
+#include "base/trailing_field.h"
 #include "raft/log.h"
 
 namespace epochgraph::raft {
@@ -29,6 +31,16 @@ constexpr std::uint64_t continue_lineage(std::uint64_t nonce, std::uint64_t rand
          (random_bits << (kLineageBitCount + kRestartCountBitCount));
 }
 
+// The record has to fit into a VolatileFile.
+inline constexpr std::size_t kMaxPredecessorCount = 16;
+
+// The earlier starts with the restart count of `nonce` whose restart records it continues. Each
+// ended before it saw its nonce in the log, which may record that nonce all the same.
+struct StartAncestry {
+  std::uint64_t nonce = 0;
+  std::vector<std::uint64_t> predecessors;
+};
+
 struct RestartRecord {
   bool is_satisfied_by(const HardState& hard_state, const Log& log) const {
     const bool has_vote =
@@ -50,6 +62,8 @@ struct RestartRecord {
   LogIndex last_index = 0;
   Term last_term = 0;
   LogIndex commit_index = 0;  // At most last_index.
+  // Of the starts that have continued `nonce`, the oldest first.
+  TrailingField<std::vector<std::uint64_t>> unrecorded_nonces;
 };
 
 }  // namespace epochgraph::raft

@@ -39,6 +39,16 @@ void SequencerMember::configure_group() {
   update_log_binding(context_.loop.get_time());
 }
 
+void SequencerMember::present_ancestry() {
+  const Catalog& catalog = history_.get_catalog();
+  const std::optional<raft::StartAncestry> ancestry = raft_.get_ancestry();
+  // The catalog of epoch 0 is the configuration file's, which does not know the cluster's version.
+  if (!ancestry || catalog.version == Epoch() || catalog.cluster_version < kFifthClusterVersion)
+    return;
+  raft_.record_ancestry(context_.server_id, *ancestry);
+  peers_.set_ancestry(ancestry);
+}
+
 void SequencerMember::adopt_identity_records() {
   if (raft_.set_recorded_nonces(read_nonce_history(history_.get_state()))) {
     spdlog::error(

@@ -75,6 +75,7 @@ SequencerMember::SequencerMember(const ServerContext& context, const SequencerSe
       update.closed_epoch = Epoch();
       update.reports.clear();
     }
+    if (update.ancestry.value) raft_.record_ancestry(sender, *update.ancestry.value);
     peers_.handle_update(sender, std::move(update));
   });
   register_handler<VersionReply>([this](ServerId server, const VersionReply& reply) {
@@ -453,6 +454,7 @@ void SequencerMember::adopt_catalog() {
   }
   progress_.recompute_partitions(context_.loop.get_time());
   peers_.adopt_catalog();
+  present_ancestry();
   slice_feed_.set_topology(catalog->topology);
   sequencers_ = catalog->topology.get_sequencers();
   raft_.set_learners(sequencers_);

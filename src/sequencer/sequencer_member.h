@@ -65,6 +65,8 @@ class SequencerMember {
   void configure_group();
   // Tells Raft the members that an old log may not name.
   void update_known_members();
+  // Does nothing below cluster version 5, where a leader may not know the predecessors of a start.
+  void present_ancestry();
   // Call when the history has applied a snapshot, or an entry with identity records.
   void adopt_identity_records();
   void report_applied_index();

@@ -159,8 +159,13 @@ void CampaignGuard::update_active_voter_requirement(MonotonicTime now) {
 }
 
 ReplicaState CampaignGuard::get_member_state(ServerId member) const {
-  if (member != context_.server_id) return peers_.get_peer_status(member).state;
-  return raft_.is_recovering() ? ReplicaState::kRecovering : ReplicaState::kServing;
+  if (member == context_.server_id)
+    return raft_.is_recovering() ? ReplicaState::kRecovering : ReplicaState::kServing;
+  const ReplicaState state = peers_.get_peer_status(member).state;
+  // Such a member may not know that its vote counts as that of a recovering one.
+  return state == ReplicaState::kServing && raft_.has_superseded_vote(member)
+             ? ReplicaState::kRecovering
+             : state;
 }
 
 std::string CampaignGuard::describe_servers(const UnverifiedPartition& unverified) const {

@@ -111,7 +111,8 @@ void PeerExchange::send_reports(ReportQueue& queue, const std::set<ServerId>& re
                           is_recovering,
                           history_.get_last_epoch(),
                           progress_.get_closed_epoch(),
-                          std::exchange(queue.reports, {})};
+                          std::exchange(queue.reports, {}),
+                          {ancestry_}};
   for (const ServerId peer : receivers) {
     if (peer != context_.server_id &&
         context_.messenger.get_network().get_queued_bytes(peer) < kMaxQueuedBytes) {

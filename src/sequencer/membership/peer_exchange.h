@@ -11,6 +11,7 @@
 #include <set>
 #include <vector>
 
+#include "raft/restart_record.h"
 #include "rpc/message_types.h"
 #include "rpc/server_context.h"
 #include "sequencer/clock/epoch_clock.h"
@@ -34,6 +35,7 @@ struct PeerUpdate {
   Epoch committed_epoch;
   Epoch closed_epoch;
   std::vector<StorageReport> reports;
+  TrailingField<raft::StartAncestry> ancestry;  // From cluster version 5 on.
 };
 
 struct ForwardedStatistics {
@@ -52,6 +54,10 @@ class PeerExchange {
   bool uses_direct_reports() const { return uses_direct_reports_; }
   // Call when the history's catalog changes.
   void adopt_catalog();
+  // For the following updates.
+  void set_ancestry(std::optional<raft::StartAncestry> ancestry) {
+    ancestry_ = std::move(ancestry);
+  }
   // A report from a storage server itself.
   void handle_report(StorageReport report);
   void handle_update(ServerId sender, PeerUpdate update);
@@ -96,6 +102,7 @@ class PeerExchange {
   const MemberClock& clock_;
   std::map<ServerId, Peer> peers_;
   bool uses_direct_reports_ = false;
+  std::optional<raft::StartAncestry> ancestry_;
   ReportQueue leader_queue_;
   ReportQueue broadcast_queue_;
   mutable MonotonicTime next_warning_time_ = MonotonicTime::min();
