@@ -17,6 +17,8 @@ namespace {
 
 constexpr Duration kMinConnectBackoff = 5ms;
 constexpr Duration kMaxConnectBackoff = 200ms;
+// After this, a connection attempt uses the last address to which the name resolved.
+constexpr Duration kResolutionTimeout = 100ms;
 constexpr Duration kCheckInterval = 200ms;
 constexpr Duration kHandshakeTimeout = 10s;
 // An inbound connection that follows our outbound one this closely was opened concurrently. A later
@@ -144,6 +146,8 @@ void TcpNetwork::set_peer_address(ServerId peer_id, const std::string& address) 
   Peer& peer = get_peer(peer_id);
   if (peer.is_address_configured || peer.address == address) return;
   peer.address = address;
+  peer.resolved_address.reset();
+  loop_.cancel_timer(peer.resolution_timer);
   if (address_listener_) address_listener_(peer_id, address);
   if (peer.outbound == nullptr) return;
   loop_.defer_task([this, &peer] {
@@ -307,11 +311,28 @@ void TcpNetwork::resolve_peer(Peer& peer) {
     return connect_peer(peer, resolve_address(peer.address));
   }
   // Names are resolved on each attempt, because a replacement host may have a new IP address.
-  auto resolved = std::make_shared<Result<SocketAddress>>(SocketAddress());
-  loop_.run_on_worker(
-      WorkerQueue::kCompute,
-      [resolved, address = peer.address] { *resolved = resolve_address(address); },
-      [this, &peer, resolved] { connect_peer(peer, *resolved); });
+  if (!peer.is_resolving) start_resolution(peer);
+  peer.is_awaiting_resolution = true;
+  if (!peer.resolved_address) return;
+  peer.resolution_timer =
+      loop_.start_timer(kResolutionTimeout, [this, &peer, address = *peer.resolved_address] {
+        peer.is_awaiting_resolution = false;
+        connect_peer(peer, address);
+      });
+}
+
+void TcpNetwork::start_resolution(Peer& peer) {
+  peer.is_resolving = true;
+  resolver_pool_.submit_task([this, &peer, name = peer.address] {
+    loop_.post_task([this, &peer, name, address = resolve_address(name)] {
+      peer.is_resolving = false;
+      const bool is_current = name == peer.address;
+      if (is_current && address) peer.resolved_address = *address;
+      if (!std::exchange(peer.is_awaiting_resolution, false)) return;
+      loop_.cancel_timer(peer.resolution_timer);
+      is_current ? connect_peer(peer, address) : resolve_peer(peer);
+    });
+  });
 }
 
 void TcpNetwork::connect_peer(Peer& peer, const Result<SocketAddress>& address) {

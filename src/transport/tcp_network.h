@@ -15,8 +15,10 @@
 #include "base/metrics.h"
 #include "base/settings.h"
 #include "io/network.h"
+#include "io/socket_address.h"
 #include "io/stream.h"
 #include "io/tls.h"
+#include "io/worker_pool.h"
 #include "transport/channel_multiplexer.h"
 #include "transport/log_binding.h"
 #include "transport/peer_handshake.h"
@@ -107,6 +109,10 @@ class TcpNetwork final : public Network {
     FragmentWriter pending_frames;   // Queued while there is no sender.
     // For an alias whose connection has moved to another network.
     std::optional<std::pair<TcpNetwork*, RemoteWorker>> successor;
+    std::optional<SocketAddress> resolved_address;  // The last result for the name in `address`.
+    bool is_resolving = false;
+    bool is_awaiting_resolution = false;  // A connection attempt is.
+    TimerId resolution_timer;             // Ends that wait if there is a `resolved_address`.
     bool is_address_configured = false;
     bool is_connect_scheduled = false;
     bool is_overflowing = false;
@@ -127,6 +133,7 @@ class TcpNetwork final : public Network {
   void deliver_frame(ServerId sender, const MessageFrame& frame);
   void schedule_connect(Peer& peer);
   void resolve_peer(Peer& peer);
+  void start_resolution(Peer& peer);
   void connect_peer(Peer& peer, const Result<SocketAddress>& address);
   Connection& add_connection(std::unique_ptr<Stream> stream);
   // `peer` is null for an inbound connection.
@@ -173,6 +180,9 @@ class TcpNetwork final : public Network {
   std::uint64_t read_count_ = 0;
   std::uint64_t connection_loss_count_ = 0;
   std::uint64_t refused_connection_count_ = 0;
+
+  // getaddrinfo blocks for many seconds while DNS is silent, so no other work shares its threads.
+  WorkerPool resolver_pool_{"resolver", 4, WorkerPool::Scheduling::kBatch};
 };
 
 }  // namespace epochgraph
