@@ -156,7 +156,7 @@ void SequencerMember::collect_metrics(MetricSamples& samples) const {
               return !placement.learners.empty();
             }));
   add_gauge("is_rebuild_deferred", "1 on the leader while a wide outage defers rebuilds.",
-            !outages.wide_outage.empty());
+            outages.defers_rebuilds());
   add_gauge("subscriptions", "Storage subscriptions at this member.",
             slice_feed_.get_subscription_count());
   add_gauge("streams", "Streams with a position.", history_.get_state().streams.get_size());

@@ -66,7 +66,9 @@ std::optional<std::string> describe_rebuild_wait(const Topology& topology,
           server.site.empty() ? "failure domain " + server.failure_domain : "site " + server.site);
     }
   }
-  if (outages.wide_outage.empty()) return std::nullopt;
+  if (!outages.defers_rebuilds()) return std::nullopt;
+  if (outages.wide_outage.empty())
+    return "a wide outage has just ended, so the node has another rebuild_delay_ms to return";
   return fmt::format(
       "{}, so the delay is {} times rebuild_delay_ms; drain the node to rebuild it at once",
       outages.wide_outage, kWideOutageDelayFactor);

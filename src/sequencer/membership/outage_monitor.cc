@@ -66,22 +66,43 @@ void OutageMonitor::update_outages(const Catalog& catalog, const ProgressTable& 
   update_time_ = now;
   const bool has_current_reports =
       now - observation_start_time_ >= std::min(kMinObservationDuration, rebuild_delay_);
+  const std::set<ServerId> returning_servers = std::move(outages_.returning_servers);
   outages_ = {.permits_overload = catalog.cluster_version >= kFourthClusterVersion};
+  std::set<ServerId> silent_servers;
   for (const ServerDescriptor& server : catalog.topology.servers) {
     if (!server.is_storage) continue;
     if (progress.is_reporting(server.id, now)) {
       const MonotonicTime return_time = return_times_.try_emplace(server.id, now).first->second;
-      if (now - return_time >= rebuild_delay_) outages_.stable_servers.insert(server.id);
+      if (now - return_time >= rebuild_delay_) {
+        outages_.stable_servers.insert(server.id);
+      } else if (returning_servers.contains(server.id) ||
+                 wide_outage_servers_.contains(server.id)) {
+        outages_.returning_servers.insert(server.id);
+      }
       continue;
     }
     return_times_.erase(server.id);
-    if (has_current_reports && progress.get_silence(server.id, now) >= rebuild_delay_)
+    if (!has_current_reports) continue;
+    silent_servers.insert(server.id);
+    if (progress.get_silence(server.id, now) >= rebuild_delay_)
       outages_.lost_servers.insert(server.id);
   }
-  if (outages_.lost_servers.empty()) return;
   const Duration max_silence =
       std::min(rebuild_delay_, Duration::max() / kWideOutageDelayFactor) * kWideOutageDelayFactor;
-  outages_.wide_outage = describe_wide_outage(catalog.topology, progress, max_silence, now);
+  std::string wide_outage;
+  if (!silent_servers.empty())
+    wide_outage = describe_wide_outage(catalog.topology, progress, max_silence, now);
+  if (wide_outage.empty()) {
+    if (std::ranges::any_of(wide_outage_servers_,
+                            [&](ServerId id) { return return_times_.contains(id); })) {
+      deferral_end_time_ = now + std::min(rebuild_delay_, MonotonicTime::max() - now);
+    }
+    silent_servers.clear();
+  }
+  wide_outage_servers_ = std::move(silent_servers);
+  if (outages_.lost_servers.empty()) return;
+  outages_.wide_outage = std::move(wide_outage);
+  outages_.is_wide_outage_ending = now < deferral_end_time_;
 }
 
 }  // namespace epochgraph

@@ -125,6 +125,11 @@ class MovePlanner {
           target = choose_largest_target(loads, placement, source, *target, limit);
         if (target && progress_.has_blocked_replica(*target, kBlockedTargetPenalty, now_))
           target = choose_unblocked_target(loads, placement, source, limit).value_or(*target);
+        // The source may be about to return like the target.
+        if (target && outages_.returning_servers.contains(*target) && is_lost(source) &&
+            limit != kUnlimited && !has_lost_majority(placement)) {
+          continue;
+        }
         // Waiting for the least loaded server keeps the result balanced.
         if (target && loads.get_replica_count(*target) < limit)
           try_start_move(loads, partition, source, *target);
@@ -137,12 +142,10 @@ class MovePlanner {
   void start_overloading_rebuilds(LoadTable& loads, int spare_limit) {
     if (!outages_.permits_overload || outages_.lost_servers.empty()) return;
     for (const bool requires_lost_majority : {true, false}) {
-      if (!requires_lost_majority && !outages_.wide_outage.empty()) return;
+      if (!requires_lost_majority && outages_.defers_rebuilds()) return;
       for (PartitionId partition; partition.value < topology_.partitions.size(); ++partition) {
         const PartitionPlacement& placement = topology_.partitions[partition.value];
-        const auto lost_count =
-            std::ranges::count_if(placement.replicas, [&](ServerId id) { return is_lost(id); });
-        if (requires_lost_majority && 2 * lost_count < std::ssize(placement.replicas)) continue;
+        if (requires_lost_majority && !has_lost_majority(placement)) continue;
         for (const ServerId source : placement.replicas) {
           if (!is_lost(source) || !can_start_move(partition)) continue;
           const auto target = loads.choose_target(placement, source, [&](ServerId server) {
@@ -203,6 +206,11 @@ class MovePlanner {
     }
   }
 
+  bool has_lost_majority(const PartitionPlacement& placement) const {
+    const auto lost_count =
+        std::ranges::count_if(placement.replicas, [&](ServerId id) { return is_lost(id); });
+    return 2 * lost_count >= std::ssize(placement.replicas);
+  }
   bool can_start_move(PartitionId partition) const {
     if (std::cmp_greater_equal(busy_targets_.size(), settings_.max_concurrent_moves) ||
         !topology_.partitions[partition.value].learners.empty() ||

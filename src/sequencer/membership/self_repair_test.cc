@@ -165,6 +165,30 @@ TEST_F(SelfRepairTest, WideOutageDefersRebuilds) {
   EXPECT_THAT(list_replica_counts(), ElementsAre(0, 6, 6, 0, 6, 6));
 }
 
+// PROMISE-137. The first server returns after the rebuild delay, or just before it.
+TEST_F(SelfRepairTest, EndOfAWideOutageRestartsTheDelay) {
+  for (const Duration outage_duration : {3 * kRebuildDelay, kRebuildDelay - 1s}) {
+    stop_storage(0);
+    stop_storage(3);
+    expect_no_move_for(outage_duration);
+    start_storage(0);
+    expect_no_move_for(kRebuildDelay - 1s);
+    start_storage(3);
+    expect_no_move_for(2 * kRebuildDelay);
+  }
+}
+
+TEST_F(SelfRepairTest, RebuildsAServerThatStaysDownAfterAWideOutage) {
+  stop_storage(0);
+  stop_storage(3);
+  expect_no_move_for(3 * kRebuildDelay);
+  start_storage(0);
+  expect_no_move_for(kRebuildDelay / 2);
+  EXPECT_THAT(fetch_problems(), Contains(HasSubstr("a wide outage has just ended")));
+  cluster_.run_for(2 * kRebuildDelay);
+  EXPECT_EQ(list_replica_counts()[3], 0U);
+}
+
 TEST_F(SelfRepairTest, WideOutageRestoresOnlyTheMajorities) {
   stop_storage(0);
   stop_storage(1);
@@ -205,6 +229,17 @@ TEST_F(SiteRepairTest, RebuildStaysInTheSiteEvenIfAnotherHasASpare) {
   stop_storage(0);
   cluster_.run_for(3 * kRebuildDelay);
   EXPECT_THAT(list_replica_counts(), ElementsAre(0, 4, 4, 6, 4, 4, 6, 4, 4, 0));
+}
+
+TEST_F(SiteRepairTest, ReturningSpareWaitsForTheRestOfItsSite) {
+  constexpr std::uint32_t kSpareIndex = 15;
+  ASSERT_EQ(add_server(get_storage_id(kSpareIndex).value, false, "site-0"), "");
+  for (const std::uint32_t index : {0U, 3U, 6U, kSpareIndex}) stop_storage(index);
+  expect_no_move_for(3 * kRebuildDelay);
+  start_storage(kSpareIndex);
+  expect_no_move_for(kRebuildDelay - 1s);
+  for (const std::uint32_t index : {0, 3, 6}) start_storage(index);
+  expect_no_move_for(2 * kRebuildDelay);
 }
 
 TEST_F(SiteRepairTest, LostSiteMovesNothing) {
