@@ -24,5 +24,5 @@ the limit is the mean count instead.
 
 ## Limits
 
-The mark needs cluster version 4; before that, only spares take replicas. Sequencers are not replaced. Servers that share a host each count all of its free memory.
+The mark needs cluster version 4; before that, only spares take replicas. Sequencers are not replaced. Servers that share a host are recognized only [by their addresses](../bugs/R43-shared-free-space.md).
 Among servers with unequal counts, the emptier ones are spares, so their new replicas do not move back without `nodes rebalance`.

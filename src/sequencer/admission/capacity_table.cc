@@ -56,6 +56,11 @@ std::uint64_t CapacityTable::get_replicated_index_bytes(ServerId server) const {
   return report == reports_.end() ? 0 : report->second.replicated_index_bytes;
 }
 
+std::uint64_t CapacityTable::get_file_system_id(ServerId server) const {
+  const auto report = reports_.find({server, false});
+  return report == reports_.end() ? 0 : report->second.file_system_id;
+}
+
 const ResourceHeadroom* CapacityTable::find_headroom(ServerId server) const {
   const auto report = reports_.find({server, false});
   return report == reports_.end() ? nullptr : &report->second.headroom;

@@ -23,6 +23,8 @@ class CapacityTable {
   // Its sizes are 0 unless `server` has reported such a replica.
   ReplicaSize get_replica_size(PartitionId partition, ServerId server) const;
   std::uint64_t get_replicated_index_bytes(ServerId server) const;
+  // Of a storage server; 0 if it is unknown.
+  std::uint64_t get_file_system_id(ServerId server) const;
   // Null if that storage server has sent no report.
   const ResourceHeadroom* find_headroom(ServerId server) const;
 

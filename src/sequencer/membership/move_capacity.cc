@@ -49,6 +49,47 @@ ReplicaSize compute_growth(const Topology& topology, const CapacityTable& capaci
   return growth;
 }
 
+std::string_view get_host(const ServerDescriptor& server) {
+  return std::string_view(server.address).substr(0, server.address.rfind(':'));
+}
+
+// True if `neighbor` grows into `resource`, which `target` has reported.
+bool shares_resource(const Topology& topology, const CapacityTable& capacities, ServerId target,
+                     ServerId neighbor, const Headroom& resource) {
+  if (neighbor == target) return false;
+  if (resource.kind == ResourceKind::kDisk) {
+    const std::uint64_t file_system_id = capacities.get_file_system_id(target);
+    return file_system_id != 0 && file_system_id == capacities.get_file_system_id(neighbor);
+  }
+  if (get_host(*topology.find_server(target)) != get_host(*topology.find_server(neighbor)))
+    return false;
+  if (resource.kind != ResourceKind::kCgroupMemory)
+    return resource.kind == ResourceKind::kHostMemory;
+  // Reports do not name the cgroup, so equal limits count as one.
+  const ResourceHeadroom* headroom = capacities.find_headroom(neighbor);
+  return headroom != nullptr && headroom->memory.kind == resource.kind &&
+         headroom->memory.limit_bytes == resource.limit_bytes;
+}
+
+// How much of `resource` the running copies of the other servers have yet to take.
+std::uint64_t count_neighbor_bytes(const Topology& topology, const CapacityTable& capacities,
+                                   ServerId target, const Headroom& resource) {
+  std::uint64_t byte_count = 0;
+  for (PartitionId partition; partition.value < topology.partitions.size(); ++partition) {
+    for (const ServerId learner : topology.partitions[partition.value].learners) {
+      if (!shares_resource(topology, capacities, target, learner, resource)) continue;
+      const ReplicaSize complete = find_partition_size(topology, capacities, partition);
+      const ReplicaSize measured = capacities.get_replica_size(partition, learner);
+      // Its checkpoint and the claim for the next one.
+      byte_count +=
+          resource.kind == ResourceKind::kDisk
+              ? 2 * subtract_saturated(complete.checkpoint_bytes, measured.checkpoint_bytes)
+              : subtract_saturated(complete.memory_bytes, measured.memory_bytes);
+    }
+  }
+  return byte_count;
+}
+
 }  // namespace
 
 std::optional<std::string> describe_shortage(const Topology& topology,
@@ -56,11 +97,13 @@ std::optional<std::string> describe_shortage(const Topology& topology,
                                              ServerId target, ReserveUse reserve_use) {
   const ResourceHeadroom* headroom = progress.get_capacities().find_headroom(target);
   const std::vector<PartitionId> hosted = topology.get_hosted_partitions(target);
-  if (headroom == nullptr || (reserve_use == ReserveUse::kHalf && hosted.empty()))
-    return std::nullopt;
+  if (headroom == nullptr) return std::nullopt;
   const ReplicaSize growth =
       compute_growth(topology, progress.get_capacities(), partition, target, hosted);
   for (const Headroom& resource : {headroom->memory, headroom->disk}) {
+    const std::uint64_t neighbor_bytes =
+        count_neighbor_bytes(topology, progress.get_capacities(), target, resource);
+    if (reserve_use == ReserveUse::kHalf && hosted.empty() && neighbor_bytes == 0) continue;
     const bool is_disk = resource.kind == ResourceKind::kDisk;
     const std::uint64_t needed_bytes = is_disk ? growth.checkpoint_bytes : growth.memory_bytes;
     std::uint64_t kept_bytes = resource.reserve_bytes;
@@ -75,7 +118,8 @@ std::optional<std::string> describe_shortage(const Topology& topology,
       kept_bytes += half_bytes;
       share = "1.5 times ";
     }
-    const std::uint64_t room_bytes = subtract_saturated(resource.available_bytes, kept_bytes);
+    const std::uint64_t room_bytes =
+        subtract_saturated(resource.available_bytes, kept_bytes + neighbor_bytes);
     if (resource.limit_bytes == 0 || needed_bytes <= room_bytes) continue;
     return fmt::format("{} needs {} MiB of {} for it, and has {} MiB above {}its reserve",
                        topology.find_server(target)->name, ((needed_bytes - 1) >> 20) + 1,

@@ -20,7 +20,7 @@ enum class ReserveUse : std::uint8_t {
 };
 
 // What `target` lacks for a replica of `partition`, if anything. A size or a limit that was never
-// reported fits.
+// reported fits. The running copies of servers that share its memory or its disk count as complete.
 std::optional<std::string> describe_shortage(const Topology& topology,
                                              const ProgressTable& progress, PartitionId partition,
                                              ServerId target, ReserveUse reserve_use);
