@@ -62,6 +62,7 @@ void Member::check_timeouts() {
     if (now_ >= election_deadline_ && !write_start_time_ && may_campaign()) start_campaign(true);
     return;
   }
+  if (handover_) return try_finish_handover();
   const bool is_disk_stalled = write_start_time_ && commit_index_ > durable_index_ &&
                                now_ - *write_start_time_ >= options_.disk_stall_timeout;
   const bool is_removed =
@@ -77,7 +78,7 @@ void Member::check_timeouts() {
 std::optional<ServerId> Member::resign_for_slow_link(std::span<const ServerId> candidates,
                                                      bool requires_tenure) {
   const std::optional<ServerId> successor = get_replicator().find_successor(candidates, now_);
-  if (!successor || !uplink_monitor_.may_resign(requires_tenure, now_) ||
+  if (!successor || handover_ || !uplink_monitor_.may_resign(requires_tenure, now_) ||
       !get_replicator().is_caught_up(*successor, get_replicator().get_first_index(), now_)) {
     return std::nullopt;
   }
@@ -87,6 +88,14 @@ std::optional<ServerId> Member::resign_for_slow_link(std::span<const ServerId> c
 }
 
 void Member::resign_in_favor_of(ServerId successor) {
+  if (!handover_) handover_ = {successor, now_ + options_.election_timeout / 2};
+  try_finish_handover();
+}
+
+void Member::try_finish_handover() {
+  const auto [successor, deadline] = handover_.value();
+  if (now_ < deadline && !get_replicator().is_caught_up(successor, log_.get_last_index(), now_))
+    return;
   resign_leadership("it has handed over", successor);
   // Its log is the longest, so it would win again.
   election_deadline_ += 3 * options_.election_timeout;
@@ -291,6 +300,7 @@ void Member::adopt_term(Term term) {
   is_hard_state_dirty_ = true;
   if (is_leader()) reset_election_deadline();
   replicator_.reset();
+  handover_.reset();
   end_campaigns();
   leader_.reset();
   follower_ = {};
@@ -340,6 +350,7 @@ void Member::resign_leadership(std::string_view reason, std::optional<ServerId> 
     send_message(follower, Resignation{get_header(), successor});
   }
   replicator_.reset();
+  handover_.reset();
   leader_.reset();
   reset_election_deadline();
 }

@@ -166,13 +166,16 @@ class Member {
   bool can_change_voters() const;
   // As of the last check_timeouts.
   UplinkState get_uplink_state() const { return uplink_state_; }
-  // Resigns in favour of one of `candidates`, unless none has an entry of this term, or the member
+  // Starts a handover to one of `candidates`, unless none has an entry of this term, or the member
   // has recently done so, or `requires_tenure` and it has just been elected. Returns the successor
-  // if it has resigned.
+  // if it has started one.
   std::optional<ServerId> resign_for_slow_link(std::span<const ServerId> candidates,
                                                bool requires_tenure);
-  // Resigns unconditionally. `successor` is a voter that has caught up.
+  // Resigns once `successor`, a voter that has caught up, has the last entry, and at the latest
+  // after half an election timeout.
   void resign_in_favor_of(ServerId successor);
+  // The driver appends no entries meanwhile, since a voter with a longer log refuses the successor.
+  bool is_handing_over() const { return handover_.has_value(); }
   bool is_round_confirmed(std::uint64_t round) const;
   Replicator& get_replicator();
   const Replicator& get_replicator() const;
@@ -198,6 +201,13 @@ class Member {
         waiting_snapshot_sender;  // Gets its reply once `snapshot_bytes` is taken.
     std::string snapshot_bytes;
     bool has_leader_resigned = false;
+    // The last pre-vote that arrived while the leader was live, and its sender. That of a
+    // successor may overtake the resignation.
+    std::optional<std::pair<ServerId, VoteRequest>> early_pre_vote;
+  };
+  struct Handover {
+    ServerId successor;
+    MonotonicTime deadline;
   };
 
   // member.cc
@@ -213,6 +223,7 @@ class Member {
   void update_followers();
   void advance_commit_index();
   void check_rejoin();
+  void try_finish_handover();
   bool is_on_other_host(ServerId member) const;
   void resign_leadership(std::string_view reason, std::optional<ServerId> successor = std::nullopt);
   void process_message(ServerId sender, const AppendReply& reply);
@@ -294,6 +305,7 @@ class Member {
   std::optional<Campaign> overdue_election_;
   FollowerState follower_;
   std::optional<Replicator> replicator_;
+  std::optional<Handover> handover_;  // Only with `replicator_`.
   UplinkMonitor uplink_monitor_{options_};
   UplinkState uplink_state_ = UplinkState::kHealthy;
   std::string_view resignation_reason_;  // A literal.

@@ -207,6 +207,7 @@ void Member::process_message(ServerId sender, const VoteRequest& request) {
         !votes_after_next_write_.empty() || !votes_after_current_write_.empty();
     reply.is_granted = record_pre_vote({sender, request.header.nonce}) && is_eligible &&
                        !has_live_leader && !is_storing_vote;
+    if (has_live_leader) follower_.early_pre_vote = {sender, request};
     if (!has_live_leader && candidate_log < own_log && !is_small_group_learner)
       has_refused_candidate_ = true;
     if (reply.is_granted && (!campaign_ || candidate_log > own_log || sender < self_.member)) {
@@ -256,6 +257,10 @@ void Member::process_message(ServerId sender, const Resignation& resignation) {
   } else if (resignation.successor) {
     // The successor's two rounds of votes may take longer than the shortest delay.
     election_deadline_ += options_.election_timeout / 4;
+    if (const auto early = std::exchange(follower_.early_pre_vote, std::nullopt);
+        early && early->first == resignation.successor) {
+      process_message(early->first, early->second);
+    }
   }
 }
 

@@ -314,7 +314,7 @@ void SequencerMember::run_iteration() {
   MonotonicTime wakeup_time =
       std::min({now + kTickInterval, handover_.get_next_ping_time(),
                 peers_.send_updates(members, raft_.get_leader(), raft_.is_recovering())});
-  if (leader != nullptr) {
+  if (leader != nullptr && !raft_.is_handing_over()) {
     wakeup_time = std::min(wakeup_time, leader->run_pending_work().value_or(wakeup_time));
   }
   driver_.flush_output();
