@@ -7,4 +7,7 @@ Under the next leader it was 1.2 s for 2 s, until that one handed over too. Thes
 
 **Cause.** The leader's host. The first lost 0.8 to 1.7 cores in those 5 s, and the second about one core for 4 s. Each handover ended its episode, but came only after 4 to 5 s.
 
-**Status.** Open. No fix was tried, and no test shows it.
+**Status.** Open. The rules for a handover need entries that are 250 ms late, or 4 to 6 s in which even the shortest delay is long; a starved leader is fast at times.
+No fix was tried: a rule on the mean round trip also fires when the leader's own load is the cause, and the simulator, which has no CPU time, cannot tell the two apart.
+
+**Test.** `HandoverTest.StarvedLeaderHandsOverWithinThreeSeconds`, an expected failure in the simulation, shows the late handover but not the staleness.

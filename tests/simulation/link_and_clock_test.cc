@@ -242,6 +242,14 @@ TEST_F(HandoverTest, LeaderStaysIfOnlyItsFollowersAreSlow) {
   EXPECT_EQ(get_gateway().get_follower().get_leader_generation(), generation);
 }
 
+// CRASH-281, an expected failure.
+TEST_F(HandoverTest, StarvedLeaderHandsOverWithinThreeSeconds) {
+  schedule_stalls(leader);
+  send_events(3s);
+  const bool has_handed_over = get_gateway().get_follower().get_leader_generation() != generation;
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(has_handed_over), "has_handed_over");
+}
+
 TEST_F(HandoverTest, LeaderWithASlowLinkChoosesAMemberThatIsNotStalled) {
   for (std::size_t index = 0; index < 2; ++index) schedule_stalls(followers[index]);
   run_for(2s);
