@@ -1,12 +1,18 @@
 # PROMISE-138: the retry of a checkout is refused after a property was dropped
 
-**Found by** model testers of the clients and of histories. **Open; no fix was tried.**
+**Found by** model testers of the clients and of histories.
 
 **Symptom.** The identical retry of an applied checkout got `INVALID_EVENT` after one of its properties was dropped (R33), and `SEQUENCE_CONFLICT` once that was added
 again.
 
 **Cause.** Events are validated before the id is looked up. The leader then compares hashes of the encoded records, in which the name has a new id.
 
-**Suggested fix.** Hash names and values at the gateway, and look the id up before the validation.
+**Fix.** After either refusal, the gateway encodes the events under every earlier schema, and sends only those hashes in a *lookup*: a request without records, which can
+apply nothing. If the id has one of them, the client gets the first attempt's acknowledgement, and otherwise the refusal. A gateway that does not know yet that a name was added
+again gets `UNAVAILABLE` instead of a conflict, as for streams.
 
-**Test.** `test_retry_succeeds_after_a_property_was_dropped`, an expected failure.
+**Rejected.** A hash of names and values would not match the ids that 0.3.0 stored, and would cost every checkout a second pass.
+
+**Cost.** Such a retry takes one more epoch. So does the refusal of an event that lacks a required property, or names a dropped one. Lookups need cluster version 5.
+
+**Tests.** `tests/cluster/queries/test_checkout_retries.py`, and `RequestQueueTest.LookupComparesItsOwnHashesAndAppliesNothing`.

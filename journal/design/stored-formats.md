@@ -147,6 +147,7 @@ None is written below that version.
 | Messages | The condition of `SubmitCommand`; `recorded_closed_epoch` in the reply to a probe; `uncommitted_epoch` in a `ReadinessAnnouncement`, a probe and its reply; `location_vote` in `MemberHeadroom` |
 | Messages of storage nodes | `kUnpacedCheckpointAtClosedEpoch` in a `TransferRequest`; `disk_amplification` in `NeighborClaims` |
 | Messages between sequencers | `ancestry` in `PeerUpdate` |
+| Requests' events | A `RequestHeader` without bytes, which looks an id up (`src/rpc/request_events.h`) |
 | Replicated values | Bounded relative deadlines of suppressions (`src/model/suppression.cc`) |
 
 Two metadata keys are also written at version 4, because 0.3.0 ignores them: `source/caught-up-time/NAME`, and `clock/upgrade-time-v1` (`src/rpc/metadata/upgrade_time.h`).

@@ -327,6 +327,19 @@ void check_seq(const EventFields& fields, EventBatch& batch) {
   }
 }
 
+void append_request_events(std::string_view json, const Schema& schema, EventBatch& batch,
+                           FormerNameResolver* resolver) {
+  DocumentParser parser;
+  simdjson::dom::array events;
+  if (parser.parse_document(json, false).get(events) != simdjson::SUCCESS)
+    throw_error(kInvalid, "\"events\" must be an array");
+  for (const element event : events) {
+    const EventFields fields(event, kEventFieldNames, "the event", kInvalid);
+    if (fields.has_field(kSeq)) throw_error(kInvalid, "an event of a request takes no \"seq\"");
+    append_event(fields, schema, batch, resolver);
+  }
+}
+
 }  // namespace
 
 bool convert_event_value(Scalar& value, ScalarType type) {
@@ -419,22 +432,24 @@ Result<EventBatch> parse_event_message(std::string_view message, const Schema& s
 
 Result<EventBatch> parse_request_events(std::string_view json, const Schema& schema) {
   EventBatch batch;
-  const Status status = catch_error([&] {
-    DocumentParser parser;
-    simdjson::dom::array events;
-    if (parser.parse_document(json, false).get(events) != simdjson::SUCCESS)
-      throw_error(kInvalid, "\"events\" must be an array");
-    for (const element event : events) {
-      const EventFields fields(event, kEventFieldNames, "the event", kInvalid);
-      if (fields.has_field(kSeq)) throw_error(kInvalid, "an event of a request takes no \"seq\"");
-      append_event(fields, schema, batch);
-    }
-  });
+  const Status status = catch_error([&] { append_request_events(json, schema, batch, nullptr); });
   if (status) return batch;
   const std::int64_t number = batch.event_count + 1;
   return Error{status.get_error().code,
                fmt::format("event {}: {}", number, status.get_error().message),
                {{"line", number}}};
+}
+
+RequestEncodings list_request_encodings(std::string_view json, const Schema& schema) {
+  RequestEncodings encodings;
+  FormerNameResolver resolver;
+  do {
+    EventBatch batch;
+    if (!catch_error([&] { append_request_events(json, schema, batch, &resolver); })) continue;
+    encodings.event_count = batch.event_count;
+    encodings.hashes.push_back(compute_event_hash(batch.records));
+  } while (resolver.advance_schema());
+  return encodings;
 }
 
 }  // namespace epochgraph

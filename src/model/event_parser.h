@@ -37,6 +37,14 @@ Result<EventBatch> parse_event_message(std::string_view message, const Schema& s
 // which is the number of the event.
 Result<EventBatch> parse_request_events(std::string_view json, const Schema& schema);
 
+struct RequestEncodings {
+  std::uint32_t event_count = 0;
+  std::vector<EventHash> hashes;  // Of the record sequences. Empty if no schema allows the events.
+};
+
+// Encodes the array "events" of a query request as `schema` and each of its predecessors would.
+RequestEncodings list_request_encodings(std::string_view json, const Schema& schema);
+
 // The parser's rules for values, for a caller that has no JSON text. The first converts `value` to
 // `type` if an event may have it there, and otherwise returns false and leaves it unchanged.
 [[nodiscard]] bool convert_event_value(Scalar& value, ScalarType type);

@@ -23,7 +23,13 @@ inline constexpr std::int64_t kRequestTimeToleranceMs = 30'000;
 inline constexpr std::string_view kBackupRequestTimeKey = "backup-request-time";
 
 // Describes the next `byte_count` bytes of a SubmitBatch's records.
+//
+// From cluster version 5 on, a request without bytes is a lookup, which applies nothing. It counts
+// as repeated if its id was applied with one of the BatchValidation::alternative_hashes whose `seq`
+// is the request's index in the batch.
 struct RequestHeader {
+  bool is_lookup() const { return byte_count == 0; }
+
   format::RequestKey key{};
   TimestampMs time = 0;
   Epoch catalog_version;  // Under which the events were validated.

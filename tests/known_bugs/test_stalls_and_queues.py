@@ -1,34 +1,13 @@
-"""Open bugs of a gateway during a stall, and of checkouts near the memory reserve."""
+"""Open bugs of a gateway during a stall."""
 
 import signal
-import time
-from concurrent.futures import ThreadPoolExecutor
 
-from harness.checkouts import post_checkout
 from harness.client import wait_until
-from harness.events import delete_node, upsert_node
+from harness.events import upsert_node
 from harness.markers import BugIsPresent, expect_bug
-from harness.memory_limits import compute_limit_bytes, read_memory_bytes, set_memory_limit
+from harness.memory_limits import read_memory_bytes
 
 SCHEMA = {"nodes": {"Card": {"id": "int"}}}
-
-
-@expect_bug("PROMISE-151", is_race=True)
-def test_throttled_checkout_blocks_no_delete(start_cluster) -> None:
-    cluster = start_cluster(partitions=1, replicas=1, storage_nodes=1)
-    cluster.create_client().put_schema(SCHEMA)
-    upsert, delete = upsert_node(("Card", 1)), delete_node(("Card", 1))
-    post_checkout(cluster, upsert, 20_000).get_success_body()
-    pid = cluster.get_nodes("storage")[0]["pid"]
-    set_memory_limit(pid, compute_limit_bytes(pid, -8 << 20))
-    wait_until(lambda: post_checkout(cluster, upsert, 500).status == 429, "throttled upsert")
-    post_checkout(cluster, delete, 20_000).get_success_body()
-    with ThreadPoolExecutor() as executor:
-        executor.submit(post_checkout, cluster, upsert, 5000)
-        time.sleep(1)
-        if (reply := post_checkout(cluster, delete, 2000)).status == 429:
-            raise BugIsPresent(reply.body)
-    reply.get_success_body()
 
 
 @expect_bug("CRASH-112", is_race=True)

@@ -19,7 +19,18 @@ bool has_new_events(const RequestEventResult& result) {
   return result.acceptance && result.acceptance->receipt.skipped_count == 0;
 }
 
+bool is_throttled(const RequestOutcome& outcome) {
+  return outcome.error && outcome.error->code == ErrorCode::kThrottled;
+}
+
 }  // namespace
+
+void RequestEventSubmitter::Batch::add_request(EncodedRequestEvents request) {
+  deadline = std::max(deadline, request.deadline);
+  byte_count += kRequestOverheadBytes + request.records.size() +
+                request.lookup_hashes.size() * sizeof(AlternativeHash);
+  requests.push_back(std::move(request));
+}
 
 void RequestEventSubmitter::submit_events(EncodedRequestEvents request) {
   {
@@ -44,9 +55,7 @@ void RequestEventSubmitter::send_queued_requests() {
   BatchPtr batch;
   for (EncodedRequestEvents& request : requests) {
     if (!batch) batch = std::make_shared<Batch>();
-    batch->deadline = std::max(batch->deadline, request.deadline);
-    batch->byte_count += kRequestOverheadBytes + request.records.size();
-    batch->requests.push_back(std::move(request));
+    batch->add_request(std::move(request));
     if (batch->byte_count >= kFullBatchBytes) send_batch(std::exchange(batch, nullptr));
   }
   if (batch) send_batch(batch);
@@ -64,6 +73,8 @@ void RequestEventSubmitter::send_batch(const BatchPtr& batch) {
   BatchValidation validation;
   std::string records;
   for (const EncodedRequestEvents& request : batch->requests) {
+    for (const EventHash hash : request.lookup_hashes)
+      validation.alternative_hashes.push_back({validation.requests.size(), hash});
     validation.requests.push_back(request.header);
     records += request.records;
   }
@@ -82,6 +93,7 @@ void RequestEventSubmitter::handle_acceptance(const BatchPtr& batch,
     acceptance = make_error(ErrorCode::kInternal, "the leader answered {} of {} requests",
                             acceptance->request_outcomes.size(), batch->requests.size());
   }
+  if (acceptance) resend_throttled_requests(*batch, acceptance->request_outcomes);
   batch->results.reserve(batch->requests.size());
   for (const EncodedRequestEvents& request : batch->requests) {
     const RequestOutcome outcome =
@@ -92,6 +104,10 @@ void RequestEventSubmitter::handle_acceptance(const BatchPtr& batch,
       batch->results.push_back({request.owner_id, *outcome.error});
       continue;
     }
+    if (request.lookup_refusal && !outcome.is_repeated) {
+      batch->results.push_back({request.owner_id, *request.lookup_refusal});
+      continue;
+    }
     metrics_.submitted_event_count += request.event_count;
     batch->results.push_back(
         {request.owner_id,
@@ -100,6 +116,30 @@ void RequestEventSubmitter::handle_acceptance(const BatchPtr& batch,
   }
   if (!acceptance || !acceptance->suppression) return deliver_results(*batch);
   count_suppressions(batch, acceptance->epoch, *std::move(acceptance->suppression));
+}
+
+// The leader refuses the requests without room so that the others need not wait. Alone, they wait
+// there until their timeout. Each further batch is smaller, so this ends.
+void RequestEventSubmitter::resend_throttled_requests(Batch& batch,
+                                                      std::vector<RequestOutcome>& outcomes) {
+  if (std::ranges::none_of(outcomes, is_throttled) || std::ranges::all_of(outcomes, is_throttled))
+    return;
+  const BatchPtr throttled = std::make_shared<Batch>();
+  Batch answered;
+  std::vector<RequestOutcome> answered_outcomes;
+  for (std::size_t index = 0; index < outcomes.size(); ++index) {
+    EncodedRequestEvents& request = batch.requests[index];
+    if (is_throttled(outcomes[index]) && request.deadline > loop_.get_time()) {
+      throttled->add_request(std::move(request));
+    } else {
+      answered.add_request(std::move(request));
+      answered_outcomes.push_back(std::move(outcomes[index]));
+    }
+  }
+  batch = std::move(answered);
+  outcomes = std::move(answered_outcomes);
+  pending_bytes_ -= throttled->byte_count;
+  if (!throttled->requests.empty()) send_batch(throttled);
 }
 
 // Nearly always, one lookup shows that no request of the batch has a suppressed upsert.

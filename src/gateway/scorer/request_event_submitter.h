@@ -33,6 +33,8 @@ class RequestEventSubmitter {
 
  private:
   struct Batch {
+    void add_request(EncodedRequestEvents request);
+
     std::vector<EncodedRequestEvents> requests;
     std::vector<RequestEventResult> results;  // One for each request, once the leader has replied.
     MonotonicTime deadline;                   // The latest of the requests.
@@ -44,6 +46,8 @@ class RequestEventSubmitter {
   void send_queued_requests();
   void send_batch(const BatchPtr& batch);
   void handle_acceptance(const BatchPtr& batch, Result<Acceptance> acceptance);
+  // Moves the throttled requests of `batch` to a batch of their own, and removes their `outcomes`.
+  void resend_throttled_requests(Batch& batch, std::vector<RequestOutcome>& outcomes);
   void count_suppressions(const BatchPtr& batch, Epoch epoch, SuppressionReport report);
   void count_suppressions_by_request(const BatchPtr& batch, Epoch epoch,
                                      const SuppressionReport& report, MonotonicTime deadline);

@@ -2,11 +2,13 @@
 #pragma once
 
 #include <cstdint>
+#include <optional>
 #include <string>
 #include <vector>
 
 #include "gateway/query/query_types.h"
 #include "io/event_loop.h"
+#include "model/event_hash.h"
 #include "rpc/request_events.h"
 
 namespace epochgraph {
@@ -37,6 +39,9 @@ struct EncodedRequestEvents {
   std::string records;
   std::uint32_t event_count = 0;
   MonotonicTime deadline;
+  // Only for a lookup (see RequestHeader): the hashes, and the result if none of them was applied.
+  std::vector<EventHash> lookup_hashes;
+  std::optional<Error> lookup_refusal;
 };
 
 }  // namespace epochgraph

@@ -15,6 +15,8 @@ struct RequestPreparation {
   Value query_set_parameters;
   bool has_events = false;
   std::optional<RequestEvents> unsubmitted_events;
+  // Kept until the leader's reply, since a conflict may need a lookup.
+  std::optional<RequestEvents> submitted_events;
   std::optional<Result<EventAcceptance>> acceptance;
   // Found in a view that may be behind the leader. The request waits for a newer one.
   std::optional<Error> unconfirmed_error;

@@ -60,7 +60,10 @@ Result<bool> RequestPreparer::advance_request(std::uint64_t id, PendingRequest& 
   if (preparation.unconfirmed_error && !view_.is_synchronized_since(request.receive_time))
     return false;
   preparation.unconfirmed_error.reset();
-  if (preparation.unsubmitted_events) RETURN_IF_ERROR(run_steps(id, request));
+  if (preparation.unsubmitted_events) {
+    const Status status = run_steps(id, request);
+    if (!status && !submit_lookup(id, request, status.get_error())) return status.get_error();
+  }
   if (preparation.has_events) {
     if (!preparation.acceptance) return false;
     const Result<EventAcceptance>& acceptance = *preparation.acceptance;
@@ -138,14 +141,41 @@ Status RequestPreparer::submit_events(std::uint64_t id, PendingRequest& request)
                              catalog.version, static_cast<std::uint32_t>(batch->records.size())};
   shared_.event_submitter->submit_events(
       {this, id, header, std::move(batch->records), batch->event_count, request.response.deadline});
-  request.preparation.unsubmitted_events.reset();
+  request.preparation.submitted_events = std::exchange(request.preparation.unsubmitted_events, {});
   return {};
+}
+
+bool RequestPreparer::submit_lookup(std::uint64_t id, PendingRequest& request, Error refusal) {
+  const bool is_conflict = refusal.code == ErrorCode::kSequenceConflict;
+  std::optional<RequestEvents>& events =
+      is_conflict ? request.preparation.submitted_events : request.preparation.unsubmitted_events;
+  if (!events || (!is_conflict && refusal.code != ErrorCode::kInvalidEvent)) return false;
+  const Catalog& catalog = *view_.get_timeline().get_newest_catalog();
+  if (catalog.cluster_version < kFifthClusterVersion) return false;
+  RequestEncodings encodings = list_request_encodings(events->json, catalog.schema);
+  // A conflict has already compared one encoding.
+  if (encodings.hashes.size() < (is_conflict ? 2U : 1U)) return false;
+  shared_.event_submitter->submit_events(
+      {.listener = this,
+       .owner_id = id,
+       .header = {compute_request_key(events->request_id), events->request_time, catalog.version},
+       .event_count = encodings.event_count,
+       .deadline = request.response.deadline,
+       .lookup_hashes = std::move(encodings.hashes),
+       .lookup_refusal = std::move(refusal)});
+  events.reset();
+  return true;
 }
 
 void RequestPreparer::handle_event_results(std::vector<RequestEventResult> results) {
   for (RequestEventResult& result : results) {
-    if (PendingRequest* request = requests_.find_object(result.owner_id))
+    PendingRequest* const request = requests_.find_object(result.owner_id);
+    if (request == nullptr) continue;
+    if (result.acceptance ||
+        !submit_lookup(result.owner_id, *request, result.acceptance.get_error())) {
       request->preparation.acceptance = std::move(result.acceptance);
+    }
+    request->preparation.submitted_events.reset();
   }
   progress_handler_();
 }

@@ -47,6 +47,9 @@ class RequestPreparer final : private RequestEventListener {
   Status refresh_query_set(PendingRequest& request) const;
   Status check_cluster_takes_events(const QueryOptions& options) const;
   Status submit_events(std::uint64_t id, PendingRequest& request);
+  // Asks the leader whether an earlier attempt applied the events under another schema. Returns
+  // false if no such attempt could explain `refusal`.
+  bool submit_lookup(std::uint64_t id, PendingRequest& request, Error refusal);
 
   EventLoop& loop_;
   ClusterView& view_;

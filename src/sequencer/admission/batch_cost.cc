@@ -45,6 +45,17 @@ std::uint64_t count_min_server_replicas(const Topology& topology) {
 
 }  // namespace
 
+BatchRoom BatchRoom::subtract_cost(const BatchCost& cost) const {
+  BatchRoom room = *this;
+  for (BatchCost* limit : {&room.growth, &room.any_batch}) {
+    for (const auto field :
+         {&BatchCost::log_bytes, &BatchCost::memory_bytes, &BatchCost::disk_bytes}) {
+      limit->*field -= std::min(limit->*field, cost.*field);
+    }
+  }
+  return room;
+}
+
 void BatchCostEstimator::adopt_catalog(const CatalogPtr& catalog) {
   catalog_ = catalog;
   // The amplification follows a host's share of the partitions, but has a minimum.

@@ -40,6 +40,8 @@ struct BatchRoom {
   bool has_room_for(const BatchCost& cost, bool adds_data) const {
     return cost.fits_in(any_batch) && (!adds_data || cost.fits_in(growth));
   }
+  // The room that remains after a batch of `cost`.
+  BatchRoom subtract_cost(const BatchCost& cost) const;
 
   BatchCost growth = kUnlimitedCost;  // For a batch with an upsert.
   BatchCost any_batch = kUnlimitedCost;

@@ -39,13 +39,7 @@ AdmittedBatch DividedBatch::take_part(std::uint64_t byte_count) {
 }
 
 BatchRoom DividedBatch::subtract_cost(BatchRoom room) const {
-  for (BatchCost* limit : {&room.growth, &room.any_batch}) {
-    for (const auto field :
-         {&BatchCost::log_bytes, &BatchCost::memory_bytes, &BatchCost::disk_bytes}) {
-      limit->*field -= std::min(limit->*field, batch_.cost.*field);
-    }
-  }
-  return room;
+  return room.subtract_cost(batch_.cost);
 }
 
 }  // namespace epochgraph

@@ -99,6 +99,8 @@ class Leader : private LeaderDependencies {
   // Records the throttle's reason if that is why it returns false.
   bool may_admit_batch(MonotonicTime now);
   void admit_batches(MonotonicTime now);
+  // While the throttle admits no batch, admits the query requests that add nothing to the log.
+  void admit_repeated_requests(MonotonicTime now);
   void expire_requests(MonotonicTime now);
   bool has_waiting_backfill() const;
   void admit_backfill(std::uint64_t byte_count, MonotonicTime now);

@@ -45,11 +45,11 @@ void Leader::admit_batches(MonotonicTime now) {
   if (tail_.is_loading()) return;
   admit_backfill(backfill_limiter_.get_guaranteed_bytes(), now);
   while (requests_.has_held_batch() || batches_.has_admissible_batch()) {
-    if (!may_admit_batch(now)) return;
+    if (!may_admit_batch(now)) return admit_repeated_requests(now);
     const BatchRoom room = compute_room();
     std::optional<AdmittedBatch> batch;
     // An outdated time would refuse the request_time of every new request.
-    if (now < time_expiry_) batch = requests_.admit_batch(room, get_growth_bytes() == 0);
+    if (now < time_expiry_) batch = requests_.admit_batch(room, limits_, get_growth_bytes() == 0, now);
     const bool has_request_outcomes = batch.has_value();
     if (!batch) batch = batches_.admit_batch(room);
     if (!batch) break;
@@ -58,6 +58,16 @@ void Leader::admit_batches(MonotonicTime now) {
     add_request(*std::move(batch), now, has_request_outcomes);
   }
   admit_backfill(backfill_limiter_.compute_spare_bytes(pacer_.get_interval(), now), now);
+}
+
+void Leader::admit_repeated_requests(MonotonicTime now) {
+  // The other reasons to wait end within milliseconds.
+  if (get_end_offset() < limits_.any_batch.end_offset || now >= time_expiry_) return;
+  while (auto batch = requests_.admit_batch(std::nullopt, limits_, get_growth_bytes() == 0, now)) {
+    GRAPH_CHECK(batch->records.empty(), "{} bytes of requests' events passed the throttle",
+                batch->records.size());
+    add_request(*std::move(batch), now, true);
+  }
 }
 
 void Leader::expire_requests(MonotonicTime now) {

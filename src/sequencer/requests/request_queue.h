@@ -2,16 +2,20 @@
 //
 // Each request of a batch has its own outcome. All outcomes are sent when the batch's epoch
 // commits, so a repetition or a conflict is reported only once the first attempt is committed.
+// A request that lacks room delays no other: its batch is passed over, or, if another request of
+// the batch can be answered, it gets kThrottled and the gateway sends it again.
 // Ownership: the constructor's arguments outlive the queue.
 #pragma once
 
 #include <absl/container/flat_hash_map.h>
 
+#include <array>
 #include <deque>
 #include <map>
 #include <optional>
 #include <vector>
 
+#include "sequencer/admission/throttle.h"
 #include "sequencer/leader/catalog_memory_checker.h"
 
 namespace epochgraph {
@@ -30,9 +34,12 @@ class RequestQueue : private LeaderDependencies {
 
   // On an error, the caller refuses the whole batch.
   Status add_batch(const RequestOrigin& origin, SubmitBatch batch, MonotonicTime now);
-  // Returns the oldest batch, with only the records of its new requests, if it fits in `room`. Its
-  // ids enter the open epoch, and so must its records. Requires a ready leader.
-  std::optional<AdmittedBatch> admit_batch(const BatchRoom& room, bool is_growth_throttled);
+  // Returns a batch of which a request can be answered, with only the records of the new requests
+  // that fit in `room`; without a `room`, none does. Their ids enter the open epoch, and so must the
+  // records. `limits` explain the refusals. Requires a ready leader.
+  std::optional<AdmittedBatch> admit_batch(std::optional<BatchRoom> room,
+                                           const IngestLimits& limits, bool is_growth_throttled,
+                                           MonotonicTime now);
   // Gives `entry` the ids of the open epoch, and says which earlier ones the state forgets.
   void move_ids_to(EpochEntry& entry);
   // Call once the epoch of the admitted batch from `origin` is committed.
@@ -42,7 +49,7 @@ class RequestQueue : private LeaderDependencies {
 
   bool has_held_batch() const { return !held_batches_.empty(); }
   // Requires has_held_batch().
-  const BlockedBatch& get_oldest_batch() const { return held_batches_.front().size; }
+  const BlockedBatch& get_oldest_batch() const { return held_batches_.begin()->second.size; }
   std::vector<RequestOrigin> list_held_requests() const;
 
  private:
@@ -50,10 +57,15 @@ class RequestQueue : private LeaderDependencies {
     RequestOrigin origin;
     std::vector<RequestHeader> headers;
     std::string records;
+    std::vector<AlternativeHash> lookup_hashes;
     BlockedBatch size;
     MonotonicTime arrival_time;
     MonotonicTime deadline;
+    std::vector<BlockedBatch> request_sizes;  // Empty until the whole batch has lacked room.
+
+    std::uint64_t count_bytes() const;
   };
+  using HeldBatches = std::map<std::uint64_t, HeldBatch>;  // By arrival number.
 
   // What decides about the request_time of each request of a batch.
   struct TimeRules {
@@ -61,21 +73,37 @@ class RequestQueue : private LeaderDependencies {
     RequestTimeSet restored_times;  // See kBackupRequestTimeKey.
   };
 
+  BlockedBatch estimate_size(std::string_view records);
+  // Committed or not.
+  const format::StoredRequestId* find_id(const format::RequestKey& key) const;
+  // True for a lookup and for a known id.
+  bool needs_no_room(const RequestHeader& header) const;
+  bool has_answerable_request(HeldBatch& held, const std::optional<BatchRoom>& room);
+  HeldBatches::iterator find_answerable_batch(const std::optional<BatchRoom>& room,
+                                              MonotonicTime now);
   RequestClocks read_clocks() const;
   // Fails if a request with `time` may repeat one whose id the log lacks.
   Status check_time_is_unused(TimestampMs time, const TimeRules& rules) const;
   Status check_new_events(const RequestHeader& header, std::string_view records,
                           bool is_growth_throttled) const;
-  // Appends `records` to `batch` if the request is new and valid.
+  // Returns the outcome of request `index` of `held`, or nothing if it is new and valid.
+  std::optional<RequestOutcome> find_outcome(const HeldBatch& held, std::size_t index,
+                                             std::string_view records, const TimeRules& rules,
+                                             bool is_growth_throttled) const;
+  // Appends the `records` of a new and valid request to `batch`.
   RequestOutcome admit_request(const RequestHeader& header, std::string_view records,
-                               const TimeRules& rules, bool is_growth_throttled,
-                               AdmittedBatch& batch);
+                               const TimeRules& rules, AdmittedBatch& batch);
 
   LogTail& tail_;
   BatchQueue& batches_;
   const CatalogMemoryChecker& memory_checker_;
   BatchCostEstimator cost_estimator_;
-  std::deque<HeldBatch> held_batches_;
+  HeldBatches held_batches_;
+  std::uint64_t next_arrival_number_ = 0;
+  // The first arrival number that find_answerable_batch has not examined without a room, and with
+  // one. Both return to 0 at `next_rescan_time_`.
+  std::array<std::uint64_t, 2> scan_positions_{};
+  MonotonicTime next_rescan_time_;
   std::uint64_t held_bytes_ = 0;
   MonotonicTime next_expiry_time_;
   // Of the held batches, which have none yet, and of the uncommitted ones.
