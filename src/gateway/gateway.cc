@@ -286,7 +286,8 @@ Status Gateway::check_readiness() const {
     if (components_->link_monitor.is_cut_off())
       return make_error(ErrorCode::kUnavailable, "this gateway reaches no sequencer or gateway");
     if (components_->catch_up_monitor.is_catching_up())
-      return make_error(ErrorCode::kUnavailable, "this server's replicas are catching up");
+      return make_error(ErrorCode::kUnavailable,
+                        "the replicas of this server or its site are catching up");
     if (components_->delay_monitor.is_withdrawn()) {
       return Error{ErrorCode::kUnavailable,
                    "this gateway's machine is much slower than those of the other gateways",

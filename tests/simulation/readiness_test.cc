@@ -2,6 +2,7 @@
 #include <gmock/gmock.h>
 
 #include "rpc/log_messages.h"
+#include "simulator/site_layout.h"
 #include "tests/simulation/cluster_test_fixture.h"
 
 namespace epochgraph::simulation {
@@ -11,7 +12,9 @@ using testing::HasSubstr;
 
 class ReadinessTest : public ClusterTestFixture {
  protected:
-  ReadinessTest() : ClusterTestFixture({.storage_count = 3}, {.has_colocated_gateways = true}) {
+  explicit ReadinessTest(const ClusterShape& shape = {.storage_count = 3},
+                         const ClusterSettings& settings = {.has_colocated_gateways = true})
+      : ClusterTestFixture(shape, settings) {
     run_for(5s);
   }
 
@@ -93,6 +96,54 @@ TEST_F(ReadinessTest, GatewayThatIsCutOffFailsBeforeItsEpochIsTooOld) {
   simulator.network.unblock_links();
   run_for(3s);
   EXPECT_EQ(get_problem(servers[0]), "");
+}
+
+class SiteReadinessTest : public ReadinessTest {
+ protected:
+  SiteReadinessTest()
+      : ReadinessTest({.gateway_count = 3, .storage_count = 3}, {.site_round_trip = 20ms}) {}
+
+  std::vector<ServerId> list_servers(std::size_t gateway_index) {
+    const Topology& topology = cluster.get_topology();
+    return list_site_servers(
+        topology,
+        std::ranges::find(topology.servers, gateways[gateway_index], &ServerDescriptor::id)->site);
+  }
+
+  // The site returns, but its replicas stay behind.
+  void interrupt_site() {
+    drop_deliveries(list_servers(0));
+    for (const ServerId server : list_servers(0)) cluster.pause_server(server);
+    run_for(5s);
+    for (const ServerId server : list_servers(0)) cluster.resume_server(server);
+  }
+};
+
+TEST_F(SiteReadinessTest, ReturningSiteIsReadyOnceItsReplicasHaveCaughtUp) {
+  interrupt_site();
+  for (int second = 0; second < 110; ++second) {
+    run_for(1s);
+    ASSERT_NE(get_problem(gateways[0]), "") << second;
+    ASSERT_EQ(get_problem(gateways[1]), "") << second;
+    ASSERT_EQ(get_problem(gateways[2]), "") << second;
+  }
+  drop_deliveries({});
+  run_for(10s);
+  EXPECT_EQ(get_problem(gateways[0]), "");
+}
+
+TEST_F(SiteReadinessTest, ReturningSiteIsReadyIfOtherGatewaysAreDownOrItMakesNoProgress) {
+  interrupt_site();
+  run_for(40s);
+  EXPECT_THAT(get_problem(gateways[0]), HasSubstr("catching up"));
+  cluster.pause_server(gateways[1]);
+  run_for(3s);
+  EXPECT_EQ(get_problem(gateways[0]), "");
+  cluster.resume_server(gateways[1]);
+  run_for(3s);
+  EXPECT_THAT(get_problem(gateways[0]), HasSubstr("catching up"));
+  run_for(270s);
+  EXPECT_EQ(get_problem(gateways[0]), "");
 }
 
 }  // namespace

@@ -1,11 +1,12 @@
 // Decides whether clients are better served elsewhere, because this server has just returned from
-// a restart, a pause or a network partition, and its replicas use its CPUs to catch up. That takes
-// other gateways that are ready and whose own replicas are current, so a restart of the whole
-// cluster removes no gateway from a load balancer. See journal/design/returning-servers.md.
-// Threads: the event loop's.
+// a restart, a pause or a network partition, and its replicas use its CPUs to catch up, or its
+// site's replicas are still behind (SiteRecovery). That takes other gateways that are ready and
+// whose own replicas are current, so a restart of the whole cluster removes no gateway from a load
+// balancer. See journal/design/returning-servers.md. Threads: the event loop's.
 #pragma once
 
 #include "gateway/status/gateway_directory.h"
+#include "gateway/status/site_recovery.h"
 
 namespace epochgraph {
 
@@ -19,6 +20,8 @@ class CatchUpMonitor {
 
  private:
   void update_state();
+  void update_site_state(MonotonicTime now);
+  bool is_site_catching_up(const std::string& site) const;
   bool has_impaired_replica(ServerId server) const;
   bool can_other_gateways_serve() const;
 
@@ -27,6 +30,11 @@ class CatchUpMonitor {
   const GatewayDirectory& directory_;
   // The end of the last period without the leader's state. Absent once the replicas have caught up.
   std::optional<MonotonicTime> return_time_;
+  MonotonicTime absence_time_;  // Like `return_time_`, but it stays.
+  SiteRecovery site_recovery_;
+  std::string site_;
+  std::map<std::string, SiteBacklog> site_backlogs_;  // Empty unless a recovery may be under way.
+  MonotonicTime next_site_update_time_;
   bool is_catching_up_ = false;
 };
 
