@@ -8,6 +8,10 @@
 
 **Options.** Reserving the topic's own rate for the source keeps it from falling behind, but leaves the catch-up slow.
 
-**Cost.** During a catch-up, live streams share the capacity with the source, and wait in the throttle like any stream under overload. A source with `"counts_toward_age": false` keeps the old rule, and so can still stay behind, also for queries that name it in `fresh_sources`.
+**Cost.** During a catch-up, live streams share the capacity with the source, and wait in the throttle like any stream under overload.
 
-**Test.** `SourceRecoveryTest.StaysLiveAndIsFreshAfterAnOutageOfTheBrokers` in `tests/simulation/kafka/source_recovery_test.cc`.
+**The remainder.** A source with `"counts_toward_age": false` kept the old rule at first, so it could stay behind for queries that name it in `fresh_sources`. Making it always
+live would let a later dump into its topic delay payments. It now compares two rates every 10 s, and is live while its rate as backfill is below 1.5 times the topic's. So it is
+live during a fast dump, and backfill again for the dump's backlog.
+
+**Tests.** `StaysLiveAndIsFreshAfterAnOutageOfTheBrokers` and `CatchesUpAlthoughBackfillHasNoShare` in `tests/simulation/kafka/source_recovery_test.cc`; `CatchUpPriorityTest`.

@@ -2,6 +2,8 @@
 
 #include <spdlog/spdlog.h>
 
+#include <numeric>
+
 #include "base/defect.h"
 #include "gateway/freshness/freshness_monitor.h"
 #include "gateway/ingest/leader_submitter.h"
@@ -147,7 +149,7 @@ void SourceConsumer::run_tick() {
 }
 
 // The share of backfill may be below the topic's rate. So a source that bounded queries wait for is
-// backfill only for its first backlog, which is finite.
+// backfill only for its first backlog, which is finite, and another one only while it gains.
 void SourceConsumer::update_priority() {
   const EpochTimeline& timeline = context_.get_timeline();
   const SourceWatermark watermark = source_.progress.watermark;
@@ -155,12 +157,26 @@ void SourceConsumer::update_priority() {
   const TimestampMs lag_ms =
       entry == nullptr ? 0 : timeline.get_newest_entry().timestamp - entry->timestamp;
   const bool may_lag = !source_.definition.counts_toward_age;
-  if (watermark == SourceWatermark() ||
-      (may_lag && (watermark < timeline.get_horizon() || lag_ms > kMaxLiveLagMs))) {
+  if (watermark == SourceWatermark()) {
     priority_ = IngestPriority::kBackfill;
-  } else if (!may_lag || lag_ms <= kCaughtUpLagMs) {
-    priority_ = IngestPriority::kLive;
+    return;
   }
+  if (may_lag && (watermark < timeline.get_horizon() ||
+                  lag_ms > (priority_ == IngestPriority::kLive && !catch_up_ ? kMaxLiveLagMs
+                                                                             : kCaughtUpLagMs))) {
+    if (!catch_up_) catch_up_.emplace();
+  } else {
+    catch_up_.reset();
+  }
+  if (const MonotonicTime now = context_.loop.get_time();
+      catch_up_ && catch_up_->is_sample_due(now)) {
+    const PartitionOffsets positions =
+        read_positions(timeline, source_.name, timeline.get_newest_epoch());
+    catch_up_->add_sample({std::reduce(positions.begin(), positions.end()),
+                           std::reduce(end_offsets_.begin(), end_offsets_.end())},
+                          now);
+  }
+  priority_ = catch_up_ ? catch_up_->get_priority() : IngestPriority::kLive;
 }
 
 void SourceConsumer::request_handover() {

@@ -14,6 +14,7 @@
 #include "kafka/descriptor_budget.h"
 #include "kafka/reader/reader_channel.h"
 #include "kafka/source_settings.h"
+#include "kafka/state/catch_up_priority.h"
 #include "kafka/state/source_keyring.h"
 #include "kafka/thread_group.h"
 #include "resources/memory_reservation.h"
@@ -120,6 +121,8 @@ class SourceConsumer : public std::enable_shared_from_this<SourceConsumer> {
   MemoryReservation reservation_{context_.memory, MemoryConsumer::kKafkaSources};
 
   IngestPriority priority_ = IngestPriority::kLive;
+  // Only while a source that does not count toward the age lags after its first backlog.
+  std::optional<CatchUpPriority> catch_up_;
   std::map<std::uint64_t, PendingBatch> batches_;  // Not yet accepted, in the reader's order.
   std::uint64_t next_batch_id_ = 0;
   // A batch of these was accepted or sent again, so its successors ignore their `retry_time`.

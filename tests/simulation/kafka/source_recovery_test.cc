@@ -13,15 +13,16 @@ constexpr Duration kRecoveryTimeout = 5s;
 
 class SourceRecoveryTest : public ClusterTestFixture, public testing::WithParamInterface<int> {
  protected:
-  SourceRecoveryTest() {
+  explicit SourceRecoveryTest(bool counts_toward_age = true) {
     topic.partitions.resize(2);
     apis.install_apis();
     run_for(5s);
     const ClientProcess process(simulator, [&] {
-      get_or_throw(
-          ApiClient(apis.make_client_options())
-              .send_request({"PUT", "/v1/sources/topic",
-                             R"({"brokers": "kafka:9092", "topic": "t", "start": "earliest"})"}));
+      const std::string definition = fmt::format(
+          R"({{"brokers": "kafka:9092", "topic": "t", "start": "earliest", "counts_toward_age": {}}})",
+          counts_toward_age);
+      get_or_throw(ApiClient(apis.make_client_options())
+                       .send_request({"PUT", "/v1/sources/topic", definition}));
     });
     run_under_load(3s);
     EXPECT_TRUE(process.wait_for_exit(0s));
@@ -105,6 +106,29 @@ TEST_P(SourceRecoveryTest, LagCoversUnsavedMessagesWhileReplicasArePaused) {
 
 INSTANTIATE_TEST_SUITE_P(Seconds, SourceRecoveryTest, testing::Values(1, 7, 20, 70),
                          testing::PrintToStringParamName());
+
+class UncountedSourceRecoveryTest : public SourceRecoveryTest {
+ protected:
+  UncountedSourceRecoveryTest() : SourceRecoveryTest(false) {}
+};
+
+TEST_F(UncountedSourceRecoveryTest, CatchesUpAlthoughBackfillHasNoShare) {
+  std::size_t backfill_count = 0;
+  simulator.network.message_filter = [&](ServerId, ServerId, MessageType type,
+                                         std::string_view payload) {
+    const bool is_backfill = type == SubmitBatch::kType &&
+                             decode_from_string<SubmitBatch>(payload)->priority.value.has_value();
+    backfill_count += is_backfill ? 1 : 0;
+    return !is_backfill;
+  };
+  topic.disconnected_gateways.insert(gateways.begin(), gateways.end());
+  run_under_load(8s);
+  topic.disconnected_gateways.clear();
+  run_under_load(30s);
+  simulator.network.message_filter = nullptr;
+  EXPECT_GT(backfill_count, 0);
+  EXPECT_LT(compute_status().lag_ms.value_or(INT64_MAX), 1000);
+}
 
 TEST_F(SourceRecoveryTest, ReportsAndReplacesAClientThatStopsFetching) {
   ++topic.fetch_generation;
