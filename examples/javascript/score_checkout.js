@@ -1,10 +1,11 @@
 // Usage: node score_checkout.js http://HOST:PORT[,...] CHECKOUT_ID CARD DEVICE
 // Records that CARD uses DEVICE and scores the checkout, in one request. It needs the schema and the
 // query set "checkout" of examples/quickstart. score_over_bolt.js uses the Neo4j driver instead.
+// Set NODE_EXTRA_CA_CERTS to the certificate of the cluster's own authority, if it has one.
 
-const ATTEMPT_COUNT = 3;
 const [urlList, checkoutId, card, device] = process.argv.slice(2);
 const urls = urlList.split(",");
+const attemptCount = Math.max(3, urls.length);
 const now = new Date().toISOString();
 // A retry sends the same body, so its events are applied once, whichever gateway gets it.
 const body = JSON.stringify({
@@ -47,7 +48,7 @@ function decideCheckout({ results, epoch }) {
 }
 
 let reply = await sendRequest(urls[0]);
-for (let attempt = 1; attempt < ATTEMPT_COUNT && reply.error?.retryable; attempt++)
+for (let attempt = 1; attempt < attemptCount && reply.error?.retryable; attempt++)
   reply = await sendRequest(urls[attempt % urls.length]);
 const score = reply.results
   ? decideCheckout(reply)

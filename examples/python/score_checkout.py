@@ -7,6 +7,7 @@ the query set "checkout", and read one epoch that includes the new edge:
     epochgraph query-set put checkout examples/quickstart/checkout.json
 
 Set MIN_EPOCH to the epoch of the previous score, so that this one is never older.
+EPOCHGRAPH_TOKEN and EPOCHGRAPH_CA_FILE apply as on the command line.
 """
 
 import json
@@ -16,7 +17,9 @@ import time
 
 from http_json import RequestError, send_request
 
-ATTEMPT_COUNT = 3
+MIN_ATTEMPT_COUNT = 3
+# Above "timeout_ms", and far below the 30 s for which a "request_time" is accepted.
+ATTEMPT_TIMEOUT_S = 2
 
 
 def make_request(checkout_id: str, card: str, device: str, min_epoch: int) -> dict:
@@ -43,9 +46,9 @@ def make_request(checkout_id: str, card: str, device: str, min_epoch: int) -> di
 def send_with_retries(urls: list[str], body: str, attempt: int = 0) -> dict:
     """A retry sends the same body, so its events are applied once, whichever gateway gets it."""
     try:
-        return send_request(f"{urls[attempt % len(urls)]}/v1/queries", body)
+        return send_request(f"{urls[attempt % len(urls)]}/v1/queries", body, ATTEMPT_TIMEOUT_S)
     except RequestError as error:
-        if not error.is_retryable or attempt + 1 == ATTEMPT_COUNT:
+        if not error.is_retryable or attempt + 1 == max(MIN_ATTEMPT_COUNT, len(urls)):
             raise
         return send_with_retries(urls, body, attempt + 1)
 
