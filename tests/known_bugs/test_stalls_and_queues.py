@@ -2,7 +2,6 @@
 
 import signal
 
-from harness.client import wait_until
 from harness.events import upsert_node
 from harness.markers import BugIsPresent, expect_bug
 from harness.memory_limits import read_memory_bytes

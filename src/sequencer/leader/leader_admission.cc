@@ -49,7 +49,8 @@ void Leader::admit_batches(MonotonicTime now) {
     const BatchRoom room = compute_room();
     std::optional<AdmittedBatch> batch;
     // An outdated time would refuse the request_time of every new request.
-    if (now < time_expiry_) batch = requests_.admit_batch(room, limits_, get_growth_bytes() == 0, now);
+    if (now < time_expiry_)
+      batch = requests_.admit_batch(room, limits_, get_growth_bytes() == 0, now);
     const bool has_request_outcomes = batch.has_value();
     if (!batch) batch = batches_.admit_batch(room);
     if (!batch) break;

@@ -21,8 +21,8 @@ constexpr std::string_view kUnknownOutcome = "an earlier attempt may have applie
 
 bool are_headers_valid(const std::vector<RequestHeader>& headers, std::string_view records) {
   for (const RequestHeader& header : headers) {
-    if (header.byte_count > records.size() ||
-        header.time < kMinTimestampMs || header.time > kMaxTimestampMs ||
+    if (header.byte_count > records.size() || header.time < kMinTimestampMs ||
+        header.time > kMaxTimestampMs ||
         !summarize_records(records.substr(0, header.byte_count)).is_well_formed) {
       return false;
     }
@@ -253,8 +253,8 @@ std::optional<RequestOutcome> RequestQueue::find_outcome(const HeldBatch& held, 
   if (header.is_lookup()) {
     const auto hashes =
         std::ranges::equal_range(held.lookup_hashes, index, {}, &AlternativeHash::seq);
-    return RequestOutcome{
-        known->position, std::ranges::count(hashes, known->events_hash, &AlternativeHash::hash) > 0};
+    return RequestOutcome{known->position, std::ranges::count(hashes, known->events_hash,
+                                                              &AlternativeHash::hash) > 0};
   }
   if (known->events_hash == compute_event_hash(records))
     return RequestOutcome{known->position, true};

@@ -35,8 +35,8 @@ class RequestQueue : private LeaderDependencies {
   // On an error, the caller refuses the whole batch.
   Status add_batch(const RequestOrigin& origin, SubmitBatch batch, MonotonicTime now);
   // Returns a batch of which a request can be answered, with only the records of the new requests
-  // that fit in `room`; without a `room`, none does. Their ids enter the open epoch, and so must the
-  // records. `limits` explain the refusals. Requires a ready leader.
+  // that fit in `room`; without a `room`, none does. Their ids enter the open epoch, and so must
+  // the records. `limits` explain the refusals. Requires a ready leader.
   std::optional<AdmittedBatch> admit_batch(std::optional<BatchRoom> room,
                                            const IngestLimits& limits, bool is_growth_throttled,
                                            MonotonicTime now);

@@ -116,9 +116,9 @@ TEST(RequestQueueTest, LookupComparesItsOwnHashesAndAppliesNothing) {
   TestCluster cluster;
   start_cluster(cluster);
   const EventHash hash = compute_event_hash(make_records(1, 2));
-  EXPECT_THAT(submit_requests(
-                  cluster, {{1, "", {hash + 1}}, {1, "", {hash + 1, hash}}, {2, "", {hash}}}),
-              testing::ElementsAre("at 2", "repeats 2", "unknown"));
+  EXPECT_THAT(
+      submit_requests(cluster, {{1, "", {hash + 1}}, {1, "", {hash + 1, hash}}, {2, "", {hash}}}),
+      testing::ElementsAre("at 2", "repeats 2", "unknown"));
   EXPECT_THAT(submit_requests(cluster, {{2, make_records(3, 3)}}), testing::ElementsAre("at 3"));
 }
 
