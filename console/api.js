@@ -3,6 +3,7 @@
 import { getElement } from "./dom.js";
 import { parseExactJson } from "./values.js";
 
+export const OWN_NAME_PREFIX = "console: ";
 const TOKEN_KEY = "epochgraph-token";
 const LOOKUP_TIMEOUT_MS = 5000;
 const DEFAULT_QUERY_TIMEOUT_MS = 5000;
@@ -105,6 +106,8 @@ export function postQuery(request, signal) {
   return postJson("v1/query", request, signal);
 }
 
-export function postQueries(request, signal) {
-  return postJson("v1/queries", request, signal);
+/** For the console's own reads. They share one row of the statistics for each `purpose`. */
+export function postQueries(purpose, request, signal) {
+  const queries = request.queries.map((each) => ({ ...each, name: OWN_NAME_PREFIX + purpose }));
+  return postJson("v1/queries", { ...request, queries }, signal);
 }

@@ -14,7 +14,7 @@ import { readTimeoutMs } from "./query_editor.js";
 import { convertToNumber, startStopwatch } from "./values.js";
 
 function postStatements(queries, epochOptions, signal) {
-  return postQueries({ queries, timeout_ms: readTimeoutMs(), ...epochOptions }, signal);
+  return postQueries("graph", { queries, timeout_ms: readTimeoutMs(), ...epochOptions }, signal);
 }
 
 function getRows({ rows, error }) {

@@ -7,7 +7,7 @@ import { loadValue, storeValue } from "./web_storage.js";
 
 const HISTORY_KEY = "epochgraph-history";
 const MAX_ENTRY_COUNT = 50;
-// MAX_ENTRY_COUNT entries of this length fit into the usual quota of 5 MiB.
+// MAX_ENTRY_COUNT entries of this length fit into the usual quota of 5 MiB. index.html states it.
 const MAX_ENTRY_LENGTH = 32_000;
 const MAX_PREVIEW_LENGTH = 400;
 

@@ -43,7 +43,7 @@ export async function checkPatterns({ query, params, timeout_ms }, signal) {
   const variants = new Set([text, unrollVariableLengthEdges(text)]);
   const queries = [...variants].map((variant) => ({ query: `EXPLAIN ${variant}`, params }));
   try {
-    const { results } = await postQueries({ queries, timeout_ms }, signal);
+    const { results } = await postQueries("pattern check", { queries, timeout_ms }, signal);
     if (!results.some(({ rows }) => rows?.some(isEmptyExpansion))) return "";
     return (
       "A pattern in this query can never match: no edge type has that direction between those " +

@@ -24,10 +24,32 @@ function checkNumbers(name, value) {
   }
 }
 
+/** JSON.parse would keep only the last value of a key. `text` is valid JSON. */
+function checkKeysAreUnique(text) {
+  const openObjects = [];
+  // An escape is a token of its own, because a pattern for a whole long string exhausts the stack.
+  const tokens = /\\.|["{}:]/g;
+  let [stringStart, lastString] = [null, null];
+  for (const { 0: token, index } of text.matchAll(tokens)) {
+    if (token === '"') {
+      if (stringStart !== null) lastString = text.slice(stringStart, index + 1);
+      stringStart = stringStart === null ? index : null;
+    }
+    if (stringStart !== null) continue;
+    if (token === "{") openObjects.push(new Set());
+    if (token === "}") openObjects.pop();
+    if (token !== ":") continue;
+    const key = JSON.parse(lastString);
+    if (openObjects.at(-1).has(key)) throw new SyntaxError(`the key ${lastString} is repeated`);
+    openObjects.at(-1).add(key);
+  }
+}
+
 function parseParameters(text) {
   try {
     const parameters = parseExactJson(text.trim() ? text : "{}");
     if (!isMap(parameters)) throw new TypeError("the value is not an object");
+    checkKeysAreUnique(text);
     for (const [name, value] of Object.entries(parameters)) checkNumbers(name, value);
     return parameters;
   } catch (error) {

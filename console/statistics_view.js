@@ -1,9 +1,9 @@
 // The dialog with each query's calls, latency and cost, from GET /v1/query-statistics.
 
-import { fetchJson } from "./api.js";
-import { createElement, getElement } from "./dom.js";
+import { fetchJson, OWN_NAME_PREFIX } from "./api.js";
+import { createButton, createElement, getElement } from "./dom.js";
 import { formatCount, truncateText } from "./values.js";
-import { escapeInvisibleCharacters } from "./visible_text.js";
+import { escapeInvisibleCharacters, formatVisibleString } from "./visible_text.js";
 
 const MAX_PREVIEW_LENGTH = 300;
 const HEADING_BY_FIELD = {
@@ -24,13 +24,32 @@ function formatFigure(field, value) {
   return value.toLocaleString("en-US", options);
 }
 
+function createPreview(query) {
+  const text = query.trim().replace(/\s+/g, " ");
+  const preview = escapeInvisibleCharacters(truncateText(text, MAX_PREVIEW_LENGTH));
+  const element = createElement("div", { class: "muted" }, preview);
+  if (text.length <= MAX_PREVIEW_LENGTH) return element;
+  const showAll = () =>
+    element.replaceWith(createElement("div", { class: "muted" }, escapeInvisibleCharacters(text)));
+  element.append(" ", createButton({}, showAll, "Show all"));
+  return element;
+}
+
+function isOwnQuery({ name }) {
+  return name?.startsWith(OWN_NAME_PREFIX) ?? false;
+}
+
+function compareEntries(left, right) {
+  return isOwnQuery(left) - isOwnQuery(right) || right[sortField] - left[sortField];
+}
+
 function createRow(entry) {
-  const text = truncateText(entry.query.trim().replace(/\s+/g, " "), MAX_PREVIEW_LENGTH);
   const label = createElement(
     "td",
     {},
-    entry.name === null ? "" : createElement("strong", {}, escapeInvisibleCharacters(entry.name)),
-    createElement("div", { class: "muted" }, escapeInvisibleCharacters(text)),
+    entry.query_set ? `${entry.query_set} / ` : "",
+    entry.name === null ? "" : createElement("strong", {}, formatVisibleString(entry.name)),
+    createPreview(entry.query),
   );
   const figures = Object.keys(HEADING_BY_FIELD).map((field) =>
     createElement("td", { class: "number" }, formatFigure(field, entry[field])),
@@ -52,7 +71,7 @@ function createHeading([field, heading]) {
 function showTable() {
   const headings = Object.entries(HEADING_BY_FIELD).map(createHeading);
   const head = createElement("tr", {}, createElement("th", { scope: "col" }, "Query"), ...headings);
-  const rows = queries.toSorted((left, right) => right[sortField] - left[sortField]).map(createRow);
+  const rows = queries.toSorted(compareEntries).map(createRow);
   getElement("statistics-table").replaceChildren(
     createElement("thead", {}, head),
     createElement("tbody", {}, ...rows),
@@ -62,6 +81,10 @@ function showTable() {
 function describeCoverage(statistics) {
   const sentences = [];
   if (statistics.queries.length === 0) sentences.push("No queries yet.");
+  if (statistics.complete_since) {
+    const time = new Date(statistics.complete_since).toLocaleString();
+    sentences.push(`Complete since ${time}, the last start or reset of a gateway.`);
+  }
   if (statistics.omitted_call_count > 0)
     sentences.push(`Omitted: ${formatCount(statistics.omitted_call_count, "call")}.`);
   if (statistics.missing_nodes.length > 0)

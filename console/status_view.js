@@ -8,7 +8,10 @@ const CHART_HEIGHT = 20;
 // The lag in epochs at the top of a chart, unless a sample is higher.
 const MIN_CHART_RANGE = 10;
 const MAX_STREAM_COUNT = 20;
+// A selection holds back changed figures for this long, so that the text can be copied.
+const MAX_SELECTION_HOLD_MS = 10_000;
 const lagHistoryByPartition = new Map();
+let shownProblems = { problems: [], time: 0 };
 
 /** Epochs between the newest committed one and the replica's applied one; Infinity if down. */
 function getReplicaLag(replica, status) {
@@ -65,14 +68,25 @@ function createPartitionRow(partition, status) {
   );
 }
 
+/** Replacing an element would clear the selection in it. */
+function showProblems(problems) {
+  const list = getElement("problems");
+  const time = performance.now();
+  if (JSON.stringify(problems) !== JSON.stringify(shownProblems.problems)) {
+    const isSelected = !getSelection().isCollapsed && getSelection().containsNode(list, true);
+    if (isSelected && problems.length > 0 && time - shownProblems.time < MAX_SELECTION_HOLD_MS)
+      return;
+    list.replaceChildren(...problems.map((problem) => createElement("li", {}, problem)));
+  }
+  shownProblems = { problems, time };
+}
+
 function showHealth(text, state, problems) {
   const badge = getElement("health");
   // Each assignment is announced by screen readers.
   if (badge.textContent !== text) badge.textContent = text;
   badge.className = `badge ${state}`;
-  getElement("problems").replaceChildren(
-    ...problems.map((problem) => createElement("li", {}, problem)),
-  );
+  showProblems(problems);
 }
 
 /** Those that lag most, and then those that advanced last. */

@@ -144,7 +144,7 @@ None is written below that version.
 | Metadata | The earlier commands of each subject under `command/` and `source/command/` (`src/rpc/metadata/command_history.cc`); a list of ranges in `backup-request-time` |
 | Sources | The `ValueRules` of each name under `source/value-rules/` |
 | Messages about slow machines | `DelayProbe` and `DelayProbeReply` |
-| Messages | The condition of `SubmitCommand`; `recorded_closed_epoch` in the reply to a probe; `uncommitted_epoch` in a `ReadinessAnnouncement`, a probe and its reply; `location_vote` in `MemberHeadroom` |
+| Messages | The condition of `SubmitCommand`; `recorded_closed_epoch` in the reply to a probe; `uncommitted_epoch` in a `ReadinessAnnouncement`, a probe and its reply; `location_vote` in `MemberHeadroom`; `StatisticsDetails` |
 | Messages of storage nodes | `kUnpacedCheckpointAtClosedEpoch` in a `TransferRequest`; `disk_amplification` in `NeighborClaims` |
 | Messages between sequencers | `ancestry` in `PeerUpdate` |
 | Requests' events | A `RequestHeader` without bytes, which looks an id up (`src/rpc/request_events.h`) |

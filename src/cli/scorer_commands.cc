@@ -50,8 +50,10 @@ void run_show_command(const QuerySetOptions& options) {
       ApiClient(options.client).send_with_retries({"GET", get_target(options)}, kRetryDuration)));
 }
 
-// The name, or else the start of the text on one line.
+// The name after that of its set, or else the start of the text on one line.
 std::string format_label(JsonElement entry) {
+  if (entry["query_set"].is_string())
+    return fmt::format("{}/{}", get_text(entry["query_set"]), get_text(entry["name"]));
   if (entry["name"].is_string()) return get_text(entry["name"]);
   const std::string query = get_text(entry["query"]);
   std::string text =
@@ -87,6 +89,10 @@ void run_statistics_command(const StatisticsOptions& options) {
     print_statistics_table(get_array(reply["queries"]));
     if (const std::uint64_t count = reply["omitted_call_count"]; count > 0)
       fmt::print("{} calls of other queries are omitted.\n", count);
+    if (reply["complete_since"].is_string()) {
+      fmt::print("Complete since {}, the last start or reset of a gateway.\n",
+                 get_text(reply["complete_since"]));
+    }
   }
   std::vector<std::string_view> missing_nodes;
   for (const JsonElement node : get_array(reply["missing_nodes"]))

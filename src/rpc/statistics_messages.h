@@ -3,9 +3,12 @@
 
 #include <cstdint>
 #include <string>
+#include <tuple>
 #include <vector>
 
+#include "base/codec.h"
 #include "base/time.h"
+#include "base/trailing_field.h"
 #include "rpc/message_types.h"
 
 namespace epochgraph {
@@ -19,6 +22,21 @@ struct QueryTotals {
   Duration cpu_time{};
   std::uint64_t edge_count = 0;
   std::vector<std::uint64_t> latency_counts;  // By bucket; see gateway/scorer/query_statistics.cc.
+  std::string query_set_name;  // Empty without a `name`. Encoded only in StatisticsDetails.
+
+  static auto tie_encoded_fields(auto& totals) {
+    return std::tie(totals.name, totals.text, totals.call_count, totals.error_count,
+                    totals.timeout_count, totals.cpu_time, totals.edge_count,
+                    totals.latency_counts);
+  }
+  void encode(ByteWriter& writer) const {
+    std::apply([&](const auto&... field) { (encode_value(writer, field), ...); },
+               tie_encoded_fields(*this));
+  }
+  void decode(ByteReader& reader) {
+    std::apply([&](auto&... field) { (decode_value(reader, field), ...); },
+               tie_encoded_fields(*this));
+  }
 };
 
 struct QueryStatisticsReport {
@@ -32,10 +50,17 @@ struct QueryStatisticsRequest {
   bool is_reset = false;  // Clears the statistics instead of reporting them.
 };
 
+// From cluster version 5 on.
+struct StatisticsDetails {
+  TimestampMs start_time = 0;                // Of the gateway, or of its last reset.
+  std::vector<std::string> query_set_names;  // One for each query of the report.
+};
+
 struct QueryStatisticsReply {
   static constexpr MessageType kType = MessageType::kQueryStatisticsReply;
   std::uint64_t request_id = 0;
   QueryStatisticsReport report;
+  TrailingField<StatisticsDetails> details;
 };
 
 }  // namespace epochgraph

@@ -95,3 +95,23 @@ def test_only_the_impossible_direction_has_a_warning(page, template):
 def test_possible_pattern_has_no_warning(page, query):
     page.run_query(query)
     assert page.get_texts("#warning, #error") == []
+
+
+def test_repeated_parameter_key_is_an_error(page) -> None:
+    page.run_query("RETURN $a", r'{"b": {"a": "\\", "c": "\"c\": {"}, "a": 1}')
+    assert page.get_texts("td") == ["1"]
+    page.run_query("RETURN $a", r'{"a": 1, "b": {}, "\u0061": 2}')
+    page.wait_for_text("#error", "is repeated")
+
+
+def test_selected_problem_survives_a_poll(page) -> None:
+    texts = page.browser.execute_async_script(
+        """const { showStatusError } = await import("./console/status_view.js");
+           showStatusError({ message: "behind for 1 s" });
+           getSelection().selectAllChildren(document.querySelector("#problems li"));
+           arguments[0](["behind for 1 s", "behind for 2 s"].map((message) => {
+             showStatusError({ message });
+             return getSelection().toString();
+           }));"""
+    )
+    assert texts == ["behind for 1 s"] * 2

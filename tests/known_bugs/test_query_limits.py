@@ -1,4 +1,4 @@
-"""Open bugs of the cost and the statistics of queries."""
+"""Open bugs of the cost of queries."""
 
 import time
 
@@ -36,21 +36,6 @@ def test_distinct_count_fails_only_where_count_fails(start_small_cluster, clause
     if reply.error_code in ("EVALUATION_ERROR", "LIMIT_EXCEEDED"):
         raise BugIsPresent(reply.body)
     assert reply.get_success_body()["rows"] == expected_rows
-
-
-@expect_bug("PROMISE-147")
-def test_latency_statistics_exclude_the_wait_for_an_epoch(start_small_cluster) -> None:
-    client = start_small_cluster().create_client()
-    queries = [{"name": "constant", "query": "RETURN 1"}]
-    request = {"queries": queries, "min_epoch": UNREACHABLE_EPOCH, "timeout_ms": 1000}
-
-    def find_entries() -> list[dict]:
-        assert client.send_request("POST", "/v1/queries", request).status in (503, 504)
-        reply = client.send_request("GET", "/v1/query-statistics")
-        return [entry for entry in reply.body["queries"] if entry.get("name") == "constant"]
-
-    if ((entry := wait_until(find_entries, "statistics")[0])["p99_ms"] or 0) > 500:
-        raise BugIsPresent(entry)
 
 
 @expect_bug("PROMISE-150", is_race=True)

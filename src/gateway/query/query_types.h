@@ -65,9 +65,9 @@ struct StatementRecord {
   std::string_view name;
   std::string_view text;
   std::optional<ErrorCode> error_code;
-  // From the choice of the epoch; from the request's arrival if the statement never started.
-  Duration latency{};
+  std::optional<Duration> latency;  // From the choice of the epoch. Absent if it never started.
   StatementUsage usage;
+  std::string_view query_set_name;  // Empty unless the request names a set.
 };
 // Called on the event loop, before the request's callback.
 using StatementObserver = absl::AnyInvocable<void(const StatementRecord&)>;

@@ -7,6 +7,7 @@
 #include <cmath>
 #include <functional>
 #include <map>
+#include <numeric>
 #include <tuple>
 
 #include "gateway/query/slow_query_log.h"
@@ -53,12 +54,18 @@ void QueryStatistics::record_statement(const StatementRecord& record) {
   const bool is_named = !record.name.empty();
   const std::string_view text = record.text.substr(0, kMaxKeptTextBytes);
   const std::string_view identity = is_named ? record.name : text;
-  const std::uint64_t key = XXH3_64bits(identity.data(), identity.size());
+  const std::string_view set_name = is_named ? record.query_set_name : "";
+  const std::uint64_t key =
+      XXH3_64bits(identity.data(), identity.size()) +
+      (set_name.empty() ? 0 : XXH3_64bits_withSeed(set_name.data(), set_name.size(), 1));
   Table& table = is_named ? named_entries_ : unnamed_entries_;
   auto found = table.find(key);
   if (found == table.end()) {
     if (table.size() >= (is_named ? kMaxNamedCount : kMaxUnnamedCount)) evict_entries(table);
-    found = table.emplace(key, Entry{{std::string(record.name)}}).first;
+    found = table
+                .emplace(key, Entry{{.name = std::string(record.name),
+                                     .query_set_name = std::string(set_name)}})
+                .first;
   }
   Entry& entry = found->second;
   ++entry.recent_call_count;
@@ -70,7 +77,8 @@ void QueryStatistics::record_statement(const StatementRecord& record) {
   if (record.error_code == ErrorCode::kDeadlineExceeded) ++totals.timeout_count;
   totals.cpu_time += record.usage.cpu_time;
   totals.edge_count += record.usage.edge_count;
-  const std::size_t bucket = get_bucket_index(record.latency);
+  if (!record.latency) return;
+  const std::size_t bucket = get_bucket_index(*record.latency);
   if (bucket >= totals.latency_counts.size()) totals.latency_counts.resize(bucket + 1);
   ++totals.latency_counts[bucket];
 }
@@ -102,9 +110,10 @@ void merge_reports(QueryStatisticsReport source, QueryStatisticsReport& target) 
   target.omitted_call_count += source.omitted_call_count;
   // No reallocation may invalidate the views in `indexes`.
   queries.reserve(queries.size() + source.queries.size());
-  using Identity = std::pair<std::string_view, std::string_view>;
+  using Identity = std::tuple<std::string_view, std::string_view, std::string_view>;
   const auto get_identity = [](const QueryTotals& totals) {
-    return Identity(totals.name, totals.name.empty() ? std::string_view(totals.text) : "");
+    return Identity(totals.query_set_name, totals.name,
+                    totals.name.empty() ? std::string_view(totals.text) : "");
   };
   std::map<Identity, std::size_t> indexes;
   for (std::size_t index = 0; index < queries.size(); ++index)
@@ -118,8 +127,8 @@ void merge_reports(QueryStatisticsReport source, QueryStatisticsReport& target) 
     }
   }
   const auto is_costlier = [](const QueryTotals& left, const QueryTotals& right) {
-    return std::tie(right.cpu_time, left.name, left.text) <
-           std::tie(left.cpu_time, right.name, right.text);
+    return std::tie(right.cpu_time, left.name, left.query_set_name, left.text) <
+           std::tie(left.cpu_time, right.name, right.query_set_name, right.text);
   };
   std::ranges::sort(queries, is_costlier);
   if (queries.size() <= kMaxReportedQueryCount) return;
@@ -131,7 +140,9 @@ void merge_reports(QueryStatisticsReport source, QueryStatisticsReport& target) 
 }
 
 Duration estimate_latency(const QueryTotals& totals, double quantile) {
-  const double rank = std::ceil(quantile * static_cast<double>(totals.call_count));
+  const std::uint64_t sample_count =
+      std::reduce(totals.latency_counts.begin(), totals.latency_counts.end());
+  const double rank = std::ceil(quantile * static_cast<double>(sample_count));
   std::uint64_t count = 0;
   for (std::size_t index = 0; index < totals.latency_counts.size(); ++index) {
     count += totals.latency_counts[index];

@@ -1,4 +1,5 @@
-// Totals and latencies of one front end's queries, by name, or by text for those without a name.
+// Totals and latencies of one front end's queries, by query set and name, or by text for those
+// without a name.
 // Threads: the event loop's.
 #pragma once
 
@@ -42,7 +43,8 @@ inline constexpr std::size_t kMaxReportedQueryCount = 1000;
 // Adds `source` to `target`, sorts by decreasing CPU time, and keeps kMaxReportedQueryCount
 // entries, named ones first.
 void merge_reports(QueryStatisticsReport source, QueryStatisticsReport& target);
-// Within 7% of the latency that the share `quantile` of the calls did not exceed.
+// Within 7% of the latency that the share `quantile` of the started calls did not exceed.
+// 0 if none has started.
 Duration estimate_latency(const QueryTotals& totals, double quantile);
 
 }  // namespace epochgraph

@@ -43,6 +43,37 @@ TEST(QueryStatisticsTest, MergesEqualNamesAndKeepsTheTail) {
   EXPECT_GT(estimate_latency(totals, 0.99), 45ms);
 }
 
+TEST(QueryStatisticsTest, CallsThatNeverStartedDoNotChangeTheLatency) {
+  QueryStatistics statistics;
+  statistics.record_statement({.text = "q", .latency = 1ms});
+  for (int index = 0; index < 9; ++index)
+    statistics.record_statement({.text = "q", .error_code = ErrorCode::kDeadlineExceeded});
+  const QueryTotals totals = statistics.make_report().queries.at(0);
+  EXPECT_EQ(totals.call_count, 10U);
+  EXPECT_LT(std::chrono::abs(estimate_latency(totals, 0.5) - 1ms), 100us);
+}
+
+TEST(QueryStatisticsTest, ReplyWithoutDetailsHasTheEncodingOfVersionFour) {
+  struct FormerTotals {
+    std::string name;
+    std::string text;
+    std::uint64_t call_count;
+    std::uint64_t error_count;
+    std::uint64_t timeout_count;
+    Duration cpu_time;
+    std::uint64_t edge_count;
+    std::vector<std::uint64_t> latency_counts;
+  };
+  struct FormerReply {
+    std::uint64_t request_id;
+    std::vector<FormerTotals> queries;
+    std::uint64_t omitted_call_count;
+  };
+  EXPECT_EQ(
+      encode_to_string(QueryStatisticsReply{7, {{{"n", "q", 3, 2, 1, 4us, 5, {6}, "set"}}, 8}}),
+      encode_to_string(FormerReply{7, {{"n", "q", 3, 2, 1, 4us, 5, {6}}}, 8}));
+}
+
 TEST(QueryStatisticsTest, UniqueTextsEvictNeitherNamesNorFrequentTexts) {
   QueryStatistics statistics;
   statistics.record_statement({"rare", "q"});

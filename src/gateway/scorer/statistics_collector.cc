@@ -21,7 +21,8 @@ void StatisticsCollector::start() {
       });
   messenger.register_handler<QueryStatisticsReply>(
       [this](ServerId sender, QueryStatisticsReply&& reply) {
-        record_answer(reply.request_id, sender, std::move(reply.report));
+        const std::uint64_t id = reply.request_id;
+        record_answer(id, sender, std::move(reply));
       });
   messenger.register_connection_loss_handler([this](ServerId peer) {
     std::vector<std::uint64_t> ids;
@@ -51,6 +52,7 @@ void StatisticsCollector::gather_statistics(bool is_reset, Callback callback) {
 }
 
 void StatisticsCollector::handle_request(ServerId sender, const QueryStatisticsRequest& request) {
+  if (request.is_reset) start_time_ = context_.loop.get_wall_time();
   const auto reports = std::make_shared<std::vector<QueryStatisticsReport>>();
   const auto reply =
       std::make_shared<QueryStatisticsReply>(QueryStatisticsReply{request.request_id});
@@ -67,17 +69,35 @@ void StatisticsCollector::handle_request(ServerId sender, const QueryStatisticsR
               for (QueryStatisticsReport& report : *reports)
                 merge_reports(std::move(report), reply->report);
             },
-            [this, sender, reply] { context_.messenger.send_message(sender, *reply); });
+            [this, sender, reply] { send_reply(sender, std::move(*reply)); });
       });
 }
 
+void StatisticsCollector::send_reply(ServerId receiver, QueryStatisticsReply reply) {
+  if (view_.get_timeline().has_history() &&
+      view_.get_timeline().get_newest_catalog()->cluster_version >= kFifthClusterVersion) {
+    StatisticsDetails& details = reply.details.value.emplace(StatisticsDetails{start_time_});
+    for (const QueryTotals& totals : reply.report.queries)
+      details.query_set_names.push_back(totals.query_set_name);
+  }
+  context_.messenger.send_message(receiver, reply);
+}
+
 void StatisticsCollector::record_answer(std::uint64_t id, ServerId server,
-                                        std::optional<QueryStatisticsReport> report) {
+                                        std::optional<QueryStatisticsReply> reply) {
   const auto found = rounds_.find(id);
   if (found == rounds_.end() || found->second.awaited_servers.erase(server) == 0) return;
   Round& round = found->second;
-  if (report) {
-    merge_reports(*std::move(report), round.statistics.report);
+  if (reply) {
+    std::vector<QueryTotals>& queries = reply->report.queries;
+    if (std::optional<StatisticsDetails>& details = reply->details.value;
+        details && details->query_set_names.size() == queries.size()) {
+      for (std::size_t index = 0; index < queries.size(); ++index)
+        queries[index].query_set_name = std::move(details->query_set_names[index]);
+      round.statistics.complete_since =
+          std::max(round.statistics.complete_since, std::optional(details->start_time));
+    }
+    merge_reports(std::move(reply->report), round.statistics.report);
   } else {
     round.statistics.missing_nodes.push_back(view_.get_server_name(server));
   }

@@ -6,6 +6,7 @@
 
 #include <cstdint>
 #include <map>
+#include <optional>
 #include <set>
 #include <string>
 #include <vector>
@@ -19,6 +20,8 @@ namespace epochgraph {
 struct ClusterQueryStatistics {
   QueryStatisticsReport report;
   std::vector<std::string> missing_nodes;  // The gateways that did not answer.
+  // The last start or reset of a gateway that answered. Absent below cluster version 5.
+  std::optional<TimestampMs> complete_since;
 };
 
 class StatisticsCollector {
@@ -43,15 +46,16 @@ class StatisticsCollector {
   };
 
   void handle_request(ServerId sender, const QueryStatisticsRequest& request);
-  // `report` is absent if `server` is unreachable.
-  void record_answer(std::uint64_t id, ServerId server,
-                     std::optional<QueryStatisticsReport> report);
+  void send_reply(ServerId receiver, QueryStatisticsReply reply);
+  // `reply` is absent if `server` is unreachable.
+  void record_answer(std::uint64_t id, ServerId server, std::optional<QueryStatisticsReply> reply);
   void finish_round(std::uint64_t id);
 
   const ServerContext& context_;
   const ClusterView& view_;
   SharedGatewayState& shared_;
   std::map<std::uint64_t, Round> rounds_;
+  TimestampMs start_time_ = context_.loop.get_wall_time();  // Or that of the last reset.
 };
 
 }  // namespace epochgraph

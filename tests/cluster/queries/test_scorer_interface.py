@@ -232,6 +232,43 @@ def test_statistics_cover_all_gateways(cluster: Cluster, client: Client) -> None
     assert any(line.replace("|", " ").split()[:4] == ["slow", "2", "2", "2"] for line in lines)
 
 
+def test_statistics_separate_sets_and_state_their_period(cluster: Cluster, client: Client) -> None:
+    def send_statistics_request(method: str) -> dict:
+        body = client.send_request(method, "/v1/query-statistics").get_success_body()
+        return {} if body["missing_nodes"] else body
+
+    start_time = wait_until(lambda: send_statistics_request("GET"), "statistics")["complete_since"]
+    for name, query in [("working", "RETURN 1"), ("failing", "RETURN 1/$zero")]:
+        put_query_set(client, name, [{"name": "velocity", "query": query}]).get_success_body()
+    wait_until(lambda: send_statistics_request("DELETE"), "reset on all gateways")
+    for index, name in [(0, "working"), (1, "working"), (1, "failing")]:
+        reply = post_queries(cluster.create_client(index), query_set=name, params={"zero": 0})
+        reply.get_success_body()
+    body = wait_until(lambda: send_statistics_request("GET"), "statistics of all gateways")
+    assert {
+        (entry["query_set"], entry["name"], entry["call_count"], entry["error_count"])
+        for entry in body["queries"]
+    } == {("working", "velocity", 2, 0), ("failing", "velocity", 1, 1)}
+    assert body["complete_since"] != start_time
+    output = run_command("query-statistics", "--url", cluster.get_url()).stdout
+    assert "working/velocity" in output and "Complete since" in output
+    for name in ("working", "failing"):
+        client.send_request("DELETE", f"/v1/query-sets/{name}").get_success_body()
+
+
+def test_latency_statistics_exclude_the_wait_for_an_epoch(client: Client) -> None:
+    queries = [{"name": "constant", "query": "RETURN 1"}]
+
+    def find_entries() -> list[dict]:
+        reply = post_queries(client, queries=queries, min_epoch=10**12, timeout_ms=200)
+        assert reply.status >= 400
+        reply = client.send_request("GET", "/v1/query-statistics")
+        return [entry for entry in reply.body["queries"] if entry["name"] == "constant"]
+
+    entry = wait_until(find_entries, "statistics")[0]
+    assert entry["error_count"] == entry["call_count"] and entry["p99_ms"] == 0
+
+
 def test_statistics_count_the_edges_of_a_query_that_times_out(client: Client) -> None:
     names = [f"dense-{index}" for index in range(30)]
     client.append_events(

@@ -17,6 +17,8 @@ double round_to_microseconds_in_ms(Duration duration) {
 void write_totals(JsonWriter& writer, const QueryTotals& totals) {
   writer.begin_object().write_key("name");
   totals.name.empty() ? writer.write_null() : writer.write_string(totals.name);
+  writer.write_key("query_set");
+  totals.query_set_name.empty() ? writer.write_null() : writer.write_string(totals.query_set_name);
   writer.write_key("query").write_string(totals.text);
   writer.write_key("call_count").write_unsigned(totals.call_count);
   writer.write_key("error_count").write_unsigned(totals.error_count);
@@ -36,6 +38,9 @@ std::string format_statistics(const ClusterQueryStatistics& statistics) {
   for (const QueryTotals& totals : statistics.report.queries) write_totals(writer, totals);
   writer.end_array();
   writer.write_key("omitted_call_count").write_unsigned(statistics.report.omitted_call_count);
+  writer.write_key("complete_since");
+  statistics.complete_since ? writer.write_string(format_timestamp(*statistics.complete_since))
+                            : writer.write_null();
   writer.write_key("missing_nodes").begin_array();
   for (const std::string& name : statistics.missing_nodes) writer.write_string(name);
   writer.end_array().end_object();
