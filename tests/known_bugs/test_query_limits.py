@@ -4,7 +4,6 @@ import time
 
 import pytest
 
-from harness.client import wait_until
 from harness.events import upsert_edge
 from harness.markers import BugIsPresent, expect_bug
 
@@ -12,7 +11,6 @@ SCHEMA = {
     "nodes": {"Card": {"id": "int"}},
     "edges": {"PAID": {"endpoints": [["Card", "Card"]], "props": {"amount": "int"}}},
 }
-UNREACHABLE_EPOCH = 10**12
 
 
 @expect_bug("PROMISE-140")
