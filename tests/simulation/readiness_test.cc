@@ -121,7 +121,7 @@ class SiteReadinessTest : public ReadinessTest {
 
 TEST_F(SiteReadinessTest, ReturningSiteIsReadyOnceItsReplicasHaveCaughtUp) {
   interrupt_site();
-  for (int second = 0; second < 110; ++second) {
+  for (int second = 0; second < 40; ++second) {
     run_for(1s);
     ASSERT_NE(get_problem(gateways[0]), "") << second;
     ASSERT_EQ(get_problem(gateways[1]), "") << second;
@@ -132,17 +132,12 @@ TEST_F(SiteReadinessTest, ReturningSiteIsReadyOnceItsReplicasHaveCaughtUp) {
   EXPECT_EQ(get_problem(gateways[0]), "");
 }
 
-TEST_F(SiteReadinessTest, ReturningSiteIsReadyIfOtherGatewaysAreDownOrItMakesNoProgress) {
+TEST_F(SiteReadinessTest, ReturningSiteIsReadyIfOtherGatewaysAreDown) {
   interrupt_site();
-  run_for(40s);
+  run_for(3s);
   EXPECT_THAT(get_problem(gateways[0]), HasSubstr("catching up"));
   cluster.pause_server(gateways[1]);
   run_for(3s);
-  EXPECT_EQ(get_problem(gateways[0]), "");
-  cluster.resume_server(gateways[1]);
-  run_for(3s);
-  EXPECT_THAT(get_problem(gateways[0]), HasSubstr("catching up"));
-  run_for(270s);
   EXPECT_EQ(get_problem(gateways[0]), "");
 }
 

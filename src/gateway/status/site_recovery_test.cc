@@ -51,5 +51,15 @@ TEST(SiteRecoveryTest, LastsWhileReplicasCatchUp) {
   EXPECT_FALSE(recovery.is_active());
 }
 
+TEST(SiteRecoveryTest, EndsWithoutProgress) {
+  SiteRecovery recovery;
+  const MonotonicTime start_time;
+  recovery.update_state({60, 60, 60}, true, start_time);
+  recovery.update_state({60, 60, 60}, false, start_time + SiteRecovery::kProgressTimeout);
+  EXPECT_TRUE(recovery.is_active());
+  recovery.update_state({60, 60, 60}, false, start_time + SiteRecovery::kProgressTimeout + 1s);
+  EXPECT_FALSE(recovery.is_active());
+}
+
 }  // namespace
 }  // namespace epochgraph
