@@ -185,6 +185,7 @@ Some commit ids [no longer resolve](design/unreleased-work.md#commit-ids-that-no
 - [All features in one simulated run](design/combined-simulation.md)
 - [Kafka sources, backups and restores in the simulation](design/simulated-sources-and-restores.md)
 - [An independent test of the input rules](design/input-rules-test.md)
+- [An independent test of upgrades, restarts and the tools](design/upgrade-and-tools-test.md)
 - [A gateway reaches the leader through a follower](design/leader-relay.md)
 - [Six voters for three zones](design/six-voters.md)
 - [Three sites](design/sites.md)
