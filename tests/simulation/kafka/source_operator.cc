@@ -55,7 +55,7 @@ bool SourceOperator::supervise_source() {
     throw_error(ErrorCode::kInternal, "the source has halted on an intact topic: {}",
                 get_text(status["error"]));
   if (!is_final || (expects_halt ? cause.empty() : !has_caught_up(status))) return false;
-  check_quarantine(status);
+  if (!check_quarantine(status)) return false;
   if (expects_halt) delete_source();
   ++counts_[expects_halt ? "halts_at_lost_messages" : "caught_up_sources"];
   return true;
@@ -131,7 +131,7 @@ bool SourceOperator::has_caught_up(const JsonDocument& status) const {
          status["lag_ms"].get_int64().value() < 1000;
 }
 
-void SourceOperator::check_quarantine(const JsonDocument& status) {
+bool SourceOperator::check_quarantine(const JsonDocument& status) {
   const JsonDocument quarantine(get_or_throw(send_request("GET", "/quarantine?limit=1000")));
   std::set<std::pair<std::uint64_t, std::uint64_t>> listed;
   for (const JsonElement message : get_array(quarantine["messages"]))
@@ -153,8 +153,17 @@ void SourceOperator::check_quarantine(const JsonDocument& status) {
                   offset, index, last_reply_);
     }
   }
+  if (listed.empty()) return true;
+  // A halt is reported while the batches before it may still be in flight.
+  const JsonDocument later_status(get_or_throw(send_request("GET", "")));
+  for (const JsonElement partition : get_array(later_status["partitions"])) {
+    const std::uint64_t index = partition["partition"].get_uint64();
+    listed.erase(listed.lower_bound({index, 0}),
+                 listed.lower_bound({index, partition["next_offset"].get_uint64().value()}));
+  }
   if (!listed.empty())
     throw_error(ErrorCode::kInternal, "the quarantine has the unread offsets {}", listed);
+  return false;
 }
 
 }  // namespace epochgraph::simulation

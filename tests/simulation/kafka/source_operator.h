@@ -41,7 +41,8 @@ class SourceOperator {
   void delete_source();
   void skip_message(std::size_t partition, std::uint64_t offset);
   bool has_caught_up(const JsonDocument& status) const;
-  void check_quarantine(const JsonDocument& status);
+  // Returns false if the source has advanced since `status`, so that the check must be repeated.
+  bool check_quarantine(const JsonDocument& status);
 
   Simulator& simulator_;
   Random& random_;
