@@ -40,10 +40,9 @@ bool EpochTimeline::apply_update(FeedUpdate update, MonotonicTime now) {
 }
 
 TimelineChanges EpochTimeline::export_changes() {
-  const auto first =
-      std::ranges::lower_bound(entries_, first_unexported_epoch_, {}, &TimelineEntry::epoch);
+  const std::size_t first_index = entries_.find_index_from(first_unexported_epoch_);
   first_unexported_epoch_ = get_newest_epoch() + 1;
-  return {.new_entries = {first, entries_.end()},
+  return {.new_entries = entries_.share_suffix(first_index),
           .closed_epoch = get_closed_epoch(),
           .horizon = get_horizon(),
           .streams = streams_,

@@ -38,6 +38,26 @@ TEST(RecentStreamsTest, ListsStreamsThatAdvancedBeforeTheHorizon) {
                                    testing::Pointee(testing::Key("b"))));
 }
 
+TEST(TimelineViewTest, ViewsShareTheEntriesOfAStall) {
+  EpochTimeline timeline(nullptr);
+  ASSERT_TRUE(timeline.apply_update(
+      {.base = EpochSummary{Epoch(1), 1, {}, Catalog()}, .previous_epoch = Epoch(1)}, {}));
+  TimelineView view(nullptr);
+  constexpr std::uint64_t kEpochCount = 200;
+  for (std::uint64_t epoch = 2; epoch <= kEpochCount; ++epoch) {
+    FeedUpdate update{.previous_epoch = Epoch(epoch - 1)};
+    update.epochs = {{Epoch(epoch), 1}};
+    ASSERT_TRUE(timeline.apply_update(update, {}));
+    // Exports have 0, 1 or 2 entries.
+    for (std::uint64_t count = 0; count < epoch % 3; ++count)
+      view.apply_changes(timeline.export_changes());
+  }
+  for (Epoch epoch(1); epoch.value <= kEpochCount; ++epoch) {
+    ASSERT_EQ(view.find_entry_from(epoch), timeline.find_entry_from(epoch));
+    EXPECT_EQ(view.find_entry_from(epoch)->epoch, epoch);
+  }
+}
+
 // Each epoch advances "a" and adds a stream. Every 17th update has a base.
 FeedUpdate make_update(std::uint64_t index) {
   const auto summarize_epoch = [](std::uint64_t epoch) {

@@ -34,11 +34,10 @@ void TimelineView::apply_changes(const TimelineChanges& changes) {
   if (streams_ != changes.streams) {
     streams_ = changes.streams;
     entries_.clear();
-    closed_index_ = 0;
   }
-  entries_.insert(entries_.end(), changes.new_entries.begin(), changes.new_entries.end());
+  // The timeline may have dropped entries before it exported them.
+  if (!entries_.append_suffix(changes.new_entries)) closed_index_ = 0;
   newest_catalog_ = entries_.back().catalog;
-  // If the timeline dropped entries before it exported them, this drops all those before the gap.
   advance_closed_epoch(changes.closed_epoch);
   advance_horizon(changes.horizon);
   only_stream_ = changes.only_stream;
@@ -66,7 +65,7 @@ void TimelineView::advance_horizon(Epoch horizon) {
 const TimelineEntry* TimelineView::find_entry_from(Epoch epoch) const {
   if (!has_history() || epoch > get_newest_epoch()) return nullptr;
   if (epoch == get_closed_epoch()) return &get_closed_entry();
-  return &*std::ranges::lower_bound(entries_, epoch, {}, &TimelineEntry::epoch);
+  return &entries_[entries_.find_index_from(epoch)];
 }
 
 Epoch TimelineView::find_last_equivalent_epoch() const {

@@ -1,5 +1,5 @@
 // What one event loop knows about the committed epochs from the horizon on: their timestamps,
-// catalogs and stream positions. It shares the catalogs and the streams with all other loops.
+// catalogs and stream positions. It shares all of these with the other loops.
 //
 // An epoch is *durable* once a sequencer reports that every partition has it. A restart can forget
 // that, so a gateway treats it as closed only once a committed entry records it.
@@ -24,24 +24,12 @@
 
 #include "gateway/freshness/source_watermark.h"
 #include "gateway/query/query_types.h"
+#include "gateway/view/timeline_entries.h"
 #include "rpc/gateway_messages.h"
 
 namespace epochgraph {
 
 struct QuerySetTable;
-
-struct TimelineEntry {
-  TimestampMs get_read_time() const { return timestamp + time_offset_ms; }
-
-  Epoch epoch;
-  TimestampMs timestamp = 0;
-  CatalogPtr catalog;
-  MonotonicTime receive_time;
-  std::shared_ptr<const SourceWatermarks> watermarks;  // Not null.
-  bool is_time_unconfirmed = false;                    // See kUnconfirmedTimeKey.
-  bool is_empty = false;            // Changes no stream position, metadata or catalog.
-  std::int64_t time_offset_ms = 0;  // See kUnconfirmedTimeKey.
-};
 
 struct StreamChange {
   Epoch epoch;
@@ -75,7 +63,7 @@ class SharedStreams {
 
 // The EpochTimeline's state after an update.
 struct TimelineChanges {
-  std::vector<TimelineEntry> new_entries;
+  TimelineEntries new_entries;
   Epoch closed_epoch;
   Epoch horizon;
   std::shared_ptr<const SharedStreams> streams;  // Another object after each new base.
@@ -144,7 +132,7 @@ class TimelineView {
 
   void advance_horizon(Epoch horizon);
 
-  std::deque<TimelineEntry> entries_;
+  TimelineEntries entries_;
   std::size_t closed_index_ = 0;
   Epoch durable_epoch_;
   CatalogPtr newest_catalog_;

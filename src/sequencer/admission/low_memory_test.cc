@@ -1,6 +1,7 @@
 // A member whose process is short of memory, for example because of a replica in it.
 #include <gmock/gmock.h>
 
+#include "rpc/gateway_headroom.h"
 #include "sequencer/test_cluster.h"
 
 namespace epochgraph {
@@ -69,6 +70,32 @@ TEST(LowMemoryTest, LeaderChargesACopyForEachFollower) {
     EXPECT_EQ(get_error_code(cluster.submit_events(1, 400'000)),
               member_count == 1 ? std::nullopt : std::optional(ErrorCode::kThrottled));
   }
+}
+
+TEST(LowMemoryTest, GatewayWithoutMemoryStopsTheEpochsOfALongStall) {
+  TestCluster cluster({.sequencer_count = 1});
+  const ServerId leader = cluster.wait_for_leader();
+  const auto submit_event = [&](std::int64_t seq, std::uint64_t gateway_room_bytes) {
+    cluster.get_gateway().send_message(leader,
+                                       GatewayHeadroom{{.total_log_bytes = gateway_room_bytes}});
+    cluster.run_for(1ms);
+    SubmitBatch batch{.timeout = 20ms,
+                      .stream = "s",
+                      .previous_position = static_cast<std::uint64_t>(seq - 1),
+                      .last_position = static_cast<std::uint64_t>(seq)};
+    const std::string records = make_records(seq, seq);
+    batch.records = records;
+    return get_error_code(cluster.wait_for_reply(cluster.send_request(batch)));
+  };
+  ASSERT_TRUE(cluster.wait_for_close(cluster.submit_events(1, 1).epoch));
+  while (!cluster.storages.empty()) cluster.cut_power(cluster.storages.begin()->first);
+  cluster.run_for(2s);
+  std::int64_t seq = 2;
+  while (seq < 20'000 && !submit_event(seq, 0)) ++seq;
+  EXPECT_THAT(seq, testing::AllOf(testing::Gt(10'000), testing::Lt(17'000)));
+  EXPECT_EQ(submit_event(seq, 0), ErrorCode::kThrottled);
+  cluster.get_gateway().send_message(leader, GatewayHeadroom{});
+  EXPECT_EQ(get_error_code(cluster.submit_events(seq, seq)), std::nullopt);
 }
 
 TEST(LowMemoryTest, LeaderStaysIfAllMembersAreShort) {

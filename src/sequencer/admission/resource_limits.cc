@@ -7,6 +7,9 @@
 namespace epochgraph {
 namespace {
 
+// A gateway needs about 2 MiB for this many epochs, so fewer do not cause its shortage.
+constexpr std::uint64_t kMaxUnchargedEpochCount = 16'384;
+
 struct ServerHeadroom {
   ServerId server;
   std::uint64_t base_offset = 0;
@@ -52,6 +55,22 @@ void lower_storage_limits(ServerGroup& group, std::size_t replica_count, const T
               topology, limits.any_batch_costs.memory);
   lower_limit(group, majority_count, &ResourceHeadroom::disk, &Headroom::total_log_bytes, topology,
               limits.any_batch_costs.disk);
+}
+
+// Every gateway keeps an entry for each unclosed epoch, and cannot fall behind like a replica.
+void lower_gateway_limit(const EpochHistory& history, const ProgressTable& progress,
+                         MonotonicTime now, IngestLimit& limit) {
+  if (history.get_last_epoch() <= progress.get_closed_epoch() + kMaxUnchargedEpochCount) return;
+  const Topology& topology = history.get_catalog().topology;
+  for (const ServerDescriptor& server : topology.servers) {
+    const RecordedHeadroom* headroom = progress.find_gateway_headroom(server.id);
+    if (headroom == nullptr || !headroom->is_current(now) ||
+        headroom->resources.memory.total_log_bytes > 0) {
+      continue;
+    }
+    ServerGroup group{{server.id, 0, headroom->resources}};
+    lower_limit(group, 1, &ResourceHeadroom::memory, &Headroom::total_log_bytes, topology, limit);
+  }
 }
 
 bool is_below_memory_reserve(const RecordedHeadroom* headroom) {
@@ -200,6 +219,8 @@ void apply_resource_limits(const EpochHistory& history, std::span<const ServerId
     lower_limit(group, majority_count, resource, &Headroom::total_log_bytes, topology,
                 limits.any_batch_costs.log);
   }
+  lower_gateway_limit(history, progress, now, limits.growth_costs.log);
+  lower_gateway_limit(history, progress, now, limits.any_batch_costs.log);
   limits.growth = limits.growth_costs.find_tightest({});
   const IngestLimit& tightest = limits.any_batch_costs.find_tightest({});
   if (tightest.end_offset < limits.any_batch.end_offset) limits.any_batch = tightest;
