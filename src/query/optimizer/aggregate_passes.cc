@@ -216,6 +216,16 @@ class PassPlanner {
   }
 
   bool try_add_edge_filter(FilterOperator& filter) {
+    // An earlier filter may guard this one. Older servers compare the plan's hash.
+    if (plan_.catalog->cluster_version >= kFifthClusterVersion &&
+        !std::ranges::all_of(std::exchange(row_filters_, {}),
+                             [&](FilterOperator* guard) { return try_move_filter(*guard); })) {
+      return false;
+    }
+    return try_move_filter(filter);
+  }
+
+  bool try_move_filter(FilterOperator& filter) {
     std::set<Slot> slots;
     collect_slots(filter.predicate, slots);
     const auto is_input = [&](Slot slot) {
@@ -256,9 +266,12 @@ class PassPlanner {
   }
 
   bool try_add_operator(Operator& entry) {
-    if (auto* filter = std::get_if<FilterOperator>(&entry.action))
-      return is_independent(filter->predicate, edge_slots_) || try_add_id_exclusion(*filter) ||
-             try_add_edge_filter(*filter);
+    if (auto* filter = std::get_if<FilterOperator>(&entry.action)) {
+      if (!is_independent(filter->predicate, edge_slots_))
+        return try_add_id_exclusion(*filter) || try_add_edge_filter(*filter);
+      row_filters_.push_back(filter);
+      return true;
+    }
     for (const auto& [slot, expression] : std::get<AssignOperator>(entry.action).assignments) {
       if (!is_independent(expression, edge_slots_)) edge_slots_.insert(slot);
       assignments_[slot] = &resolve_value(expression);
@@ -459,7 +472,8 @@ class PassPlanner {
   std::optional<std::size_t> id_seek_;
   std::vector<AssignOperator*> bypasses_;
   std::vector<std::pair<FilterOperator*, RangePredicate>> id_exclusions_;
-  std::vector<FilterOperator*> conditions_;  // The other filters that read the edge.
+  std::vector<FilterOperator*> conditions_;   // The other filters that read the edge, and guards.
+  std::vector<FilterOperator*> row_filters_;  // Those after `conditions_`; they read no edge.
   std::vector<Pass> passes_;
   std::vector<Column> columns_;  // One per aggregate.
 };

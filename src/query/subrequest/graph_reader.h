@@ -155,6 +155,8 @@ class GraphReader {
   // As scan_list, for the edges that pass find_edge_condition(expand).
   bool scan_distinct_list(const ExpandOperator& expand, const AdjacencyAccess& list, EdgeScan& scan,
                           const Snapshot& snapshot, ScanCursor& cursor, RowVisitor visitor);
+  // For the edge whose loads are in the frame.
+  bool test_edge_condition(const PlanExpression& predicate);
   // True only if `scan` has at most one edge in all partitions.
   bool has_sole_match(EdgeScan scan, const Snapshot& snapshot);
   // Nullopt if is_rejected tests more than that.

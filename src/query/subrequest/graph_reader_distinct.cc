@@ -1,5 +1,7 @@
 // A list with AdjacencyAccess::counts_neighbors passes on one row for all its distinct neighbors,
 // or for all distinct values of the one property that it loads.
+#include <absl/cleanup/cleanup.h>
+
 #include <algorithm>
 #include <bit>
 
@@ -35,14 +37,23 @@ struct GraphReader::SuspendedCount {
   DistinctCount count;
 };
 
+// The operands of an AND were successive filters: each has its own max_expression_steps, and none
+// runs after one that is null.
+bool GraphReader::test_edge_condition(const PlanExpression& predicate) {
+  const auto is_true = [&](const PlanExpression& filter) {
+    return convert_to_truth(evaluator_.evaluate_root(filter)) == true;
+  };
+  return predicate.opcode == Opcode::kAnd ? std::ranges::all_of(predicate.operands, is_true)
+                                          : is_true(predicate);
+}
+
 bool GraphReader::scan_distinct_list(const ExpandOperator& expand, const AdjacencyAccess& list,
                                      EdgeScan& scan, const Snapshot& snapshot, ScanCursor& cursor,
                                      RowVisitor visitor) {
   const PlanExpression* predicate = find_edge_condition(expand);
   return scan_list(expand, list, scan, snapshot, cursor, {}, [&](std::uint64_t row_count) {
-    return predicate == nullptr || convert_to_truth(evaluator_.evaluate_root(*predicate)) == true
-               ? visitor(row_count)
-               : context_.charge_work(kRowCost);
+    return predicate == nullptr || test_edge_condition(*predicate) ? visitor(row_count)
+                                                                   : context_.charge_work(kRowCost);
   });
 }
 
@@ -104,9 +115,18 @@ std::optional<std::uint64_t> GraphReader::count_distinct(const ExpandOperator& e
   }
 
   const PlanExpression* predicate = find_edge_condition(expand);
+  WorkBudget condition_steps = 0;
   const auto accepts_edge = [&](const EdgeView& edge) {
+    // A count cannot pause between any two edges, but rows can.
+    if (condition_steps > context_.get_max_row_steps())
+      throw_error(ErrorCode::kEvaluationError, "the condition of a distinct count is too slow");
+    // Each edge is a row with its own limit.
+    const WorkBudget step_allowance = context_.step_allowance;
+    const absl::Cleanup restore_allowance = [&] {
+      condition_steps += step_allowance - std::exchange(context_.step_allowance, step_allowance);
+    };
     load_edge_fields(expand, list, scan, edge);
-    return convert_to_truth(evaluator_.evaluate_root(*predicate)) == true;
+    return test_edge_condition(*predicate);
   };
   if (predicate != nullptr &&
       (bounds_.back().get_byte_size() > kMaxConditionKeyBytes || contains_map(bounds_.back())))
@@ -142,7 +162,8 @@ std::optional<std::uint64_t> GraphReader::count_distinct(const ExpandOperator& e
     snapshot.advance_distinct_count(scan, options, count, remaining_work);
   } catch (const ErrorException& exception) {
     // The condition may have failed for an excluded edge. Otherwise a row raises the error again.
-    if (exception.get_error().code != ErrorCode::kEvaluationError) throw;
+    const ErrorCode code = exception.get_error().code;
+    if (code != ErrorCode::kEvaluationError && code != ErrorCode::kLimitExceeded) throw;
     return std::nullopt;
   }
   budget -= max_work - remaining_work;
