@@ -10,6 +10,7 @@
 #include <algorithm>
 #include <array>
 #include <atomic>
+#include <fstream>
 #include <limits>
 #include <mutex>
 #include <span>
@@ -73,6 +74,33 @@ bool unmap_extent(extent_hooks_t* /*hooks*/, void* address, std::size_t size, bo
   return true;
 }
 
+// khugepaged makes a whole huge page resident if any part of it is, unless a part has
+// MADV_NOHUGEPAGE. Returns true if the pages stay resident.
+bool decommit_pages(extent_hooks_t* /*hooks*/, void* extent, std::size_t /*size*/,
+                    std::size_t offset, std::size_t length, unsigned /*arena*/) {
+  char* const address = static_cast<char*>(extent) + offset;
+  // Whole chunks add few mappings, but then keep their small pages.
+  const std::size_t alignment = may_split_mapping() ? 1 : kChunkBytes;
+  const std::size_t head_bytes = reinterpret_cast<std::uintptr_t>(address) % alignment;
+  madvise(address - head_bytes, (head_bytes + length + alignment - 1) / alignment * alignment,
+          MADV_NOHUGEPAGE);
+  return madvise(address, length, MADV_DONTNEED) != 0;
+}
+
+// Returns false: decommitted pages stay accessible.
+bool commit_pages(extent_hooks_t* /*hooks*/, void* extent, std::size_t /*size*/, std::size_t offset,
+                  std::size_t length, unsigned /*arena*/) {
+  if (may_split_mapping()) madvise(static_cast<char*>(extent) + offset, length, MADV_HUGEPAGE);
+  return false;
+}
+
+// Whether the kernel gives huge pages to mappings without MADV_HUGEPAGE.
+bool are_huge_pages_default() {
+  std::string mode;
+  std::ifstream("/sys/kernel/mm/transparent_hugepage/enabled") >> mode;
+  return mode == "[always]";
+}
+
 // Returns false: all extents are anonymous mappings, which can be merged.
 bool merge_extents(extent_hooks_t* /*hooks*/, void* /*first*/, std::size_t /*first_size*/,
                    void* /*second*/, std::size_t /*second_size*/, bool /*is_committed*/,
@@ -129,6 +157,9 @@ bool try_install_extent_hooks() {
   // MALLOC_CONF may have set it.
   if (!retains_extents) unmapping_hooks.dalloc = unmap_extent;
   huge_page_hooks = unmapping_hooks;
+  huge_page_hooks.commit = commit_pages;
+  huge_page_hooks.decommit = decommit_pages;
+  if (are_huge_pages_default()) unmapping_hooks = huge_page_hooks;
   unmapping_hooks.alloc = allocate_extent<false>;
   huge_page_hooks.alloc = allocate_extent<true>;
   unsigned arena_count = 0;

@@ -43,6 +43,10 @@ std::uint32_t count_objects_per_slab(std::size_t size) {
   return kUsableSlabBytes / ((static_cast<std::uint32_t>(size) + 7) & ~7U);
 }
 
+char* get_region_address(char* address) {
+  return address - reinterpret_cast<std::uintptr_t>(address) % kRegionBytes;
+}
+
 std::uintptr_t compute_slab_header_address(const void* address) {
   const auto bits = reinterpret_cast<std::uintptr_t>(address);
   return (bits & ~(kRegionBytes - 1)) + bits % kRegionBytes / kSlabBytes * kSlabHeaderBytes;
@@ -113,6 +117,12 @@ void Arena::add_region(MemoryRegion region, absl::btree_set<char*>& slabs) {
   regions_.push_back(std::move(region));
 }
 
+bool Arena::has_unused_slab(char* address) const {
+  char* const region = get_region_address(address);
+  const auto slab = unused_slabs_.lower_bound(region);
+  return slab != unused_slabs_.end() && *slab < region + kRegionBytes;
+}
+
 void Arena::add_slab(SizeClass& size_class, std::size_t object_size) {
   GRAPH_CHECK(owner_ == this, "allocation of {} bytes from an absorbed arena", object_size);
   if (regions_.size() < kSmallPageRegionCount && unused_slabs_.empty()) {
@@ -123,6 +133,9 @@ void Arena::add_slab(SizeClass& size_class, std::size_t object_size) {
   auto& source = empty_slabs_.empty() ? unused_slabs_ : empty_slabs_;
   char* start = *source.begin();
   source.erase(source.begin());
+  if (&source == &unused_slabs_ && regions_.size() > kSmallPageRegionCount &&
+      !has_unused_slab(start))
+    madvise(get_region_address(start), kRegionBytes, MADV_HUGEPAGE);
   const bool has_headers = reinterpret_cast<std::uintptr_t>(start) % kRegionBytes == 0;
   const std::size_t offset = has_headers ? kSlabsPerRegion * kSlabHeaderBytes : 0;
   Slab& slab = get_slab(start);
@@ -261,7 +274,7 @@ bool Arena::can_release_slab(std::size_t reserve_bytes) const {
 
 void Arena::release_unused_region(char* start) {
   if (empty_slabs_.size() + unused_slabs_.size() < kSlabsPerRegion + kMinAvailableSlabCount) return;
-  char* address = start - reinterpret_cast<std::uintptr_t>(start) % kRegionBytes;
+  char* address = get_region_address(start);
   const auto begin = unused_slabs_.lower_bound(address);
   const auto end = unused_slabs_.lower_bound(address + kRegionBytes);
   if (std::distance(begin, end) != kSlabsPerRegion) return;
@@ -275,6 +288,8 @@ bool Arena::release_empty_slabs(std::size_t reserve_bytes, WorkBudget& budget) {
     char* start = *empty_slabs_.rbegin();
     const bool has_headers = reinterpret_cast<std::uintptr_t>(start) % kRegionBytes == 0;
     const std::size_t offset = has_headers ? kPageBytes : 0;
+    // Otherwise khugepaged would make the slab resident again.
+    if (!has_unused_slab(start)) madvise(get_region_address(start), kRegionBytes, MADV_NOHUGEPAGE);
     madvise(start + offset, kSlabBytes - offset, MADV_DONTNEED);
     empty_slabs_.erase(start);
     unused_slabs_.insert(start);

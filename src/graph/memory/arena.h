@@ -120,6 +120,8 @@ class Arena final : public std::pmr::memory_resource {
   static void unlink_slab(SizeClass& size_class, Slab& slab);
   bool is_in_sparse_slab(void* address, std::size_t size) const;
   bool can_release_slab(std::size_t reserve_bytes) const;
+  // In the region of `address`.
+  bool has_unused_slab(char* address) const;
   void add_slab(SizeClass& size_class, std::size_t object_size);
   void add_region(MemoryRegion region, absl::btree_set<char*>& slabs);
   // Unmaps the region of the slab at `start` if all its slabs are unused and others are available.

@@ -5,6 +5,8 @@
 
 #include <algorithm>
 #include <cstring>
+#include <filesystem>
+#include <fstream>
 #include <random>
 #include <set>
 #include <string_view>
@@ -45,6 +47,45 @@ TEST(ArenaTest, AllocationsOfEverySizeAreDisjoint) {
     arena.free_bytes(allocation.address, allocation.size);
   }
   EXPECT_EQ(arena.get_used_bytes(), 0U);
+}
+
+// Whether the mapping of `address` has MADV_HUGEPAGE.
+bool has_huge_page_flag(const void* address) {
+  std::ifstream mappings("/proc/self/smaps");
+  bool is_in_mapping = false;
+  for (std::string line; std::getline(mappings, line);) {
+    if (line.starts_with("VmFlags:") && is_in_mapping) return line.find(" hg") != std::string::npos;
+    const std::size_t separator = line.find('-');
+    if (separator > line.find(' ')) continue;
+    is_in_mapping = reinterpret_cast<std::uintptr_t>(address) <
+                    std::stoull(line.substr(separator + 1), nullptr, 16);
+  }
+  return false;
+}
+
+TEST(ArenaTest, RegionWithAReleasedSlabIsNoHugePageUntilItIsFullAgain) {
+  if (!kHasSlabs || !std::filesystem::exists("/sys/kernel/mm/transparent_hugepage")) GTEST_SKIP();
+  constexpr std::size_t kCount = 5000;
+  Arena arena;
+  std::vector<Allocation> allocations;
+  for (std::size_t index = 0; index < kCount; ++index)
+    allocations.push_back(create_allocation(arena, 4000, 'x'));
+  // Keeps an object in every region.
+  for (std::size_t index = 0; index < kCount; ++index) {
+    if (index % 400 != 0) arena.free_bytes(allocations[index].address, allocations[index].size);
+  }
+  const auto count_flagged_objects = [&] {
+    std::size_t count = 0;
+    for (std::size_t index = 0; index < kCount; index += 400)
+      count += has_huge_page_flag(allocations[index].address) ? 1 : 0;
+    return count;
+  };
+  const std::size_t initial_count = count_flagged_objects();
+  WorkBudget budget = 1'000'000'000;
+  ASSERT_TRUE(arena.release_empty_slabs(0, budget));
+  EXPECT_LE(count_flagged_objects(), initial_count / 2);
+  for (std::size_t index = 0; index < 2 * kCount; ++index) create_allocation(arena, 4000, 'x');
+  EXPECT_GE(count_flagged_objects(), initial_count);
 }
 
 TEST(ArenaTest, CompactionReleasesSparseSlabs) {

@@ -1,4 +1,4 @@
-"""Open bugs of a gateway's memory."""
+"""The kernel does not make freed memory resident again to form huge pages."""
 
 import itertools
 import re
@@ -9,12 +9,9 @@ from pathlib import Path
 import pytest
 
 from harness.events import upsert_node
-from harness.markers import BugIsPresent, expect_bug
+from harness.memory_limits import skip_under_sanitizer
 
-SCHEMA = {
-    "nodes": {"Card": {"id": "int", "props": {"note": "string"}}},
-    "edges": {"LINKED": {"endpoints": [["Card", "Card"]]}},
-}
+SCHEMA = {"nodes": {"Card": {"id": "int", "props": {"note": "string"}}}}
 
 
 def count_collapsible_bytes(pid: int) -> int:
@@ -33,18 +30,26 @@ def count_collapsible_bytes(pid: int) -> int:
     return absent_page_count * 4096
 
 
-@expect_bug("CRASH-91", is_race=True)
-def test_freed_heap_is_not_left_to_khugepaged(start_small_cluster) -> None:
+def test_freed_heap_is_not_left_to_khugepaged(start_cluster) -> None:
     if not Path("/sys/kernel/mm/transparent_hugepage").exists():
         pytest.skip("the kernel has no transparent huge pages")
     # A process with the storage role releases free pages after 1 s instead of 10 s.
-    cluster = start_small_cluster({"worker_threads": 1}, colocate_gateways=True)
+    cluster = start_cluster(
+        {"worker_threads": 1},
+        partitions=1,
+        replicas=1,
+        storage_nodes=1,
+        sequencers=1,
+        gateways=1,
+        colocate_gateways=True,
+    )
+    pid = cluster.get_nodes("gateway")[0]["pid"]
+    skip_under_sanitizer(pid)
     client = cluster.create_client()
     client.put_schema(SCHEMA)
     client.append_events(
         upsert_node(("Card", index), note=f"{index:01000}") for index in range(40_000)
     )
-    pid = cluster.get_nodes("gateway")[0]["pid"]
     initial_bytes = count_collapsible_bytes(pid)
     query = (
         "MATCH (c:Card) WITH collect([c.note + 'x', c.note + 'y', c.id]) AS rows RETURN size(rows)"
@@ -59,5 +64,4 @@ def test_freed_heap_is_not_left_to_khugepaged(start_small_cluster) -> None:
     for index in range(16):
         client.post_query(f"RETURN {index}")
         time.sleep(0.5)
-        if (growth_bytes := count_collapsible_bytes(pid) - initial_bytes) > 32 << 20:
-            raise BugIsPresent(f"khugepaged can make {growth_bytes} freed bytes resident")
+        assert count_collapsible_bytes(pid) - initial_bytes <= 32 << 20
