@@ -87,6 +87,30 @@ TEST(LongStep, OnlyOneLongMatchRunsAtATime) {
   EXPECT_TRUE(run_match());
 }
 
+TEST(LongStep, SlowMatchIsInterruptibleAndKeepsItsResult) {
+  TransferGraph graph({});
+  // The automaton has a state for each sequence of the last 1,001 letters.
+  std::string text(300'000, 'a');
+  std::mt19937 random(1);
+  for (char& letter : text) letter = random() % 2 == 0 ? 'a' : 'b';
+  const auto run_match = [&](char decisive_letter) {
+    text[text.size() - 1001] = decisive_letter;
+    return graph.get_cluster().run_query("RETURN $text =~ '[ab]*a[ab]{1000}'",
+                                         Value::make_map({{"text", Value::make_string(text)}}));
+  };
+  std::atomic<bool> is_cancelled = true;
+  const MatchCancellationScope scope(is_cancelled);
+  const Result<QueryOutcome> outcome = run_match('a');
+  ASSERT_FALSE(outcome);
+  EXPECT_EQ(outcome.get_error().code, ErrorCode::kCancelled);
+
+  is_cancelled = false;
+  // A shorter random part still overflows the automaton, and saves time.
+  std::fill(text.begin(), text.end() - 10'000, 'b');
+  EXPECT_TRUE(get_or_throw(run_match('a')).rows[0][0].get_bool());
+  EXPECT_FALSE(get_or_throw(run_match('b')).rows[0][0].get_bool());
+}
+
 TEST(LongStep, LoadingAResultTakesNoExpressionSteps) {
   TransferGraph graph({.settings = {.max_expression_steps = 1000}});
   for (int id = 0; id < 900; ++id) graph.add_account(id);

@@ -1,6 +1,8 @@
 #include "cypher/functions/regex.h"
 
+#include <absl/cleanup/cleanup.h>
 #include <re2/re2.h>
+#include <re2/set.h>
 
 #include <algorithm>
 #include <array>
@@ -8,9 +10,11 @@
 #include <chrono>
 #include <map>
 #include <memory>
+#include <mutex>
 #include <optional>
 #include <thread>
 
+#include "base/check.h"
 #include "base/query_isolation.h"
 #include "base/result.h"
 #include "base/text.h"
@@ -38,7 +42,14 @@ constexpr std::int64_t kLongMatchProduct = std::int64_t{1} << 28;
 // Testing a character for one property counts as this many instructions.
 constexpr std::int64_t kInstructionsPerProperty = 128;
 
+// Of the automaton of an interruptible match, which must have room for a few of its largest states.
+constexpr std::int64_t kSetMemoryBytes = 4 * kMaxRegexMemoryBytes;
+
 std::atomic<bool> is_long_match_running = false;
+constinit thread_local const std::atomic<bool>* cancellation_flag = nullptr;
+constinit thread_local bool is_match_interruptible = false;
+
+struct AutomatonFailure {};
 
 struct CompiledRegex {
   std::unique_ptr<RE2> matcher;  // Null if the program is large, and only an event loop wanted it.
@@ -151,7 +162,47 @@ bool exceeds_limits(std::string_view text, const AnchorLimits& limits) {
   });
 }
 
+// RE2 matches with a lazy DFA, and calls a hook whenever that has filled its memory. If that
+// happens too often, it falls back to an NFA, which calls no hook and may run for a minute.
+// RE2::Set has no such fallback. The hooks run before RE2 changes any state, so they can throw.
+bool match_interruptibly(std::string_view text, const RE2& matcher) {
+  static std::once_flag once;
+  std::call_once(once, [] {
+    re2::hooks::SetDFAStateCacheResetHook([](const re2::hooks::DFAStateCacheReset& /*event*/) {
+      if (is_match_interruptible && cancellation_flag->load(std::memory_order_relaxed))
+        throw_error(ErrorCode::kCancelled, "the query was cancelled");
+    });
+    re2::hooks::SetDFASearchFailureHook([](const re2::hooks::DFASearchFailure& /*event*/) {
+      if (is_match_interruptible) throw AutomatonFailure();
+    });
+  });
+  is_match_interruptible = true;
+  const absl::Cleanup end_match = [] { is_match_interruptible = false; };
+  try {
+    return RE2::FullMatch(text, matcher);
+  } catch (const AutomatonFailure&) {
+    require_spare_memory(2 * kSetMemoryBytes);
+  }
+  RE2::Options options = matcher.options();
+  options.set_max_mem(kSetMemoryBytes);
+  RE2::Set set(options, RE2::ANCHOR_BOTH);
+  try {
+    if (set.Add(matcher.pattern(), nullptr) == 0 && set.Compile()) return set.Match(text, nullptr);
+  } catch (const AutomatonFailure&) {
+    // The NFA needs no memory for states.
+  }
+  is_match_interruptible = false;
+  return RE2::FullMatch(text, matcher);
+}
+
 }  // namespace
+
+MatchCancellationScope::MatchCancellationScope(const std::atomic<bool>& is_cancelled) {
+  GRAPH_CHECK(cancellation_flag == nullptr, "the thread already has a MatchCancellationScope");
+  cancellation_flag = &is_cancelled;
+}
+
+MatchCancellationScope::~MatchCancellationScope() { cancellation_flag = nullptr; }
 
 LongMatchSlot::LongMatchSlot() {
   constexpr std::chrono::milliseconds kPollInterval(5);
@@ -201,8 +252,9 @@ bool match_regex(std::string_view text, std::string_view pattern) {
     slot.emplace();
   }
   std::string buffer;
-  return RE2::FullMatch(regex.alphabet ? regex.alphabet->map_text(text, buffer) : text,
-                        *regex.matcher);
+  const std::string_view symbols = regex.alphabet ? regex.alphabet->map_text(text, buffer) : text;
+  return slot && cancellation_flag != nullptr ? match_interruptibly(symbols, *regex.matcher)
+                                              : RE2::FullMatch(symbols, *regex.matcher);
 }
 
 }  // namespace epochgraph

@@ -3,14 +3,15 @@
 
 #include <absl/functional/function_ref.h>
 
+#include <atomic>
 #include <string_view>
 
 #include "base/work_budget.h"
 
 namespace epochgraph {
 
-// The right to run a match whose worst case takes seconds. A match cannot be interrupted, so the
-// queries of a process run one such match at a time, and leave the other workers free.
+// The right to run a match whose worst case takes seconds. The queries of a process run one such
+// match at a time, and leave the other workers free.
 class LongMatchSlot {
  public:
   // Waits up to a second for the slot, and then throws kThrottled.
@@ -18,6 +19,16 @@ class LongMatchSlot {
   ~LongMatchSlot();
   LongMatchSlot(const LongMatchSlot&) = delete;
   LongMatchSlot& operator=(const LongMatchSlot&) = delete;
+};
+
+// Until the scope ends, a slow match on this thread throws kCancelled soon after `is_cancelled` is
+// set. `is_cancelled` outlives the scope.
+class MatchCancellationScope {
+ public:
+  explicit MatchCancellationScope(const std::atomic<bool>& is_cancelled);
+  ~MatchCancellationScope();
+  MatchCancellationScope(const MatchCancellationScope&) = delete;
+  MatchCancellationScope& operator=(const MatchCancellationScope&) = delete;
 };
 
 // True if `pattern` matches all of `text`. Throws kEvaluationError for an invalid pattern, and

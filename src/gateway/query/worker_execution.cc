@@ -8,6 +8,7 @@
 
 #include "base/codec.h"
 #include "base/query_isolation.h"
+#include "cypher/functions/regex.h"
 #include "query/planner/planner.h"
 
 namespace epochgraph {
@@ -58,6 +59,7 @@ class WorkerExecution::State : public std::enable_shared_from_this<State> {
  private:
   // On a worker.
   void run_slice(const std::vector<StoredReply>& replies) {
+    const MatchCancellationScope cancellation_scope(is_cancelled_);
     if (!execution_) {
       execution_.emplace(settings_).set_cancellation_flag(is_cancelled_);
       execution_->fail_on_error(run_isolated([&] {
