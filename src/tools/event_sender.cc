@@ -148,6 +148,9 @@ Status EventSender::send_lines(std::string_view lines) {
       max_request_bytes_ = body.size() / 2;
       continue;
     }
+    // The body is one line, which the gateway has not parsed.
+    if (error.code == ErrorCode::kRequestTooLarge && !find_error_field(error, "line"))
+      error.fields.push_back({"line", 1});
     for (ErrorField& field : error.fields) {
       if (field.name == "line") field.value += std::ranges::count(lines.substr(0, offset), '\n');
     }

@@ -61,6 +61,14 @@ def test_mistyped_subcommand_and_column_are_named(run_client, tmp_path):
     assert 'no file has the column "nubmer"' in run_client("import", *arguments).stderr
 
 
+def test_ingest_names_the_line_that_exceeds_max_request_bytes(start_cluster) -> None:
+    cluster = start_cluster({"max_request_bytes": 1 << 20}, partitions=1, replicas=1)
+    lines = format_events([{"op": "noop"}] * 2, 1) + f'{{"seq": 3, {" " * (2 << 20)}"op": "noop"}}'
+    arguments = ["--url", cluster.get_url(), "--stream", "s"]
+    result = run_command("ingest", *arguments, input=lines, check=False)
+    assert result.returncode == 1 and "standard input: line 3: LIMIT_EXCEEDED" in result.stderr
+
+
 def test_ingest_is_repeatable_and_reports_the_line_in_the_file(run_client, tmp_path):
     lines = format_events([upsert_node(("Card", "bulk"), note="n" * 99)] * 40_000, 1)
     path = tmp_path / "events.jsonl.gz"
