@@ -31,7 +31,7 @@ None of the rejected ones was built.
 
 | Question | Rejected | Chosen |
 | --- | --- | --- |
-| The main loop's view | The follower as a subclass of the view: the same two modes, behind virtual calls | The main loop has a view like a worker's, updated by a direct call. It costs a second list of timeline entries. |
+| The main loop's view | The follower as a subclass of the view: the same two modes, behind virtual calls | The main loop has a view like a worker's, updated by a direct call. It shares the timeline entries. |
 | Confirmations | An event in each update | The newest one is part of `FollowerState`, which replaces its predecessor. Only `TimelineChanges` must still arrive one by one, which matters for publishing through an atomic pointer. |
 | Duplicate message numbers | A plain enum accepts them. Consecutive enumerators hide the wire numbers. | One list generates the enum and a `switch`, where a duplicate does not compile. `raft` therefore depends on `rpc`. |
 
