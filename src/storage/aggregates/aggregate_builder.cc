@@ -117,7 +117,7 @@ auto AggregateBuilder::find_state(PartitionId partition) -> StatePtr {
 AggregateSchedule::Clock AggregateBuilder::read_clock(const Replica& replica) const {
   return {context_.loop.get_time(), replica.get_oldest_epoch(),
           replica.find_retained_epoch(replica_set_.get_closed_epoch()).position.epoch,
-          replica.get_readable_epochs().applied_epoch};
+          replica.get_applied_epoch(), replica.get_readable_epochs().applied_epoch};
 }
 
 void AggregateBuilder::schedule_jobs() {
@@ -227,7 +227,8 @@ bool AggregateBuilder::try_start_job(std::deque<Job>& queue, bool is_long) {
 void AggregateBuilder::start_run(Lane& lane, const ReplicaPtr& replica) {
   const AggregateTaskPtr& task = lane.job->task;
   // A search needs the newest catalog.
-  lane.epoch = task ? read_clock(*replica).read_epoch : replica->get_applied_epoch();
+  lane.epoch = task ? AggregateSchedule::select_run_epoch(*task, read_clock(*replica))
+                    : replica->get_applied_epoch();
   lane.pins.emplace_back(replica, lane.epoch);
   if (lane.pins.size() > 2) lane.pins.pop_front();
   ++lane.run_count;
@@ -274,7 +275,7 @@ void AggregateBuilder::finish_job(Lane& lane, const Replica& replica) {
     return AggregateSchedule::record_run(*lane.job->task, lane.worker.get_build(), lane.epoch,
                                          duration, clock);
   }
-  state.schedule.set_targets(lane.worker.take_targets(), clock.applied_epoch);
+  state.schedule.set_targets(lane.worker.take_targets(), clock);
   state.is_searching = false;
   state.removal_count = 0;  // A text may have been removed during the search.
   state.searched_version = lane.demand_version;

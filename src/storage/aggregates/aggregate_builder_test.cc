@@ -73,6 +73,20 @@ TEST_P(AggregateBuilderTest, StoredQueryIsWarmWithoutReads) {
   EXPECT_TRUE(is_query_warm());
 }
 
+TEST_P(AggregateBuilderTest, BuildsWhileClosingIsStalled) {
+  append_edges(10);
+  ASSERT_TRUE(wait_until_durable(kServer));
+  ASSERT_FALSE(send_request(false, {{get_text()}}).unbuilt_replicas.empty());
+  for (int count = 0; count < 40; ++count) {
+    append_edges(10);
+    simulator_.scheduler.run_for(50ms);
+  }
+  EXPECT_EQ(get_metric(kServer, "storage_unbuilt_aggregates"), 0);
+  EXPECT_TRUE(send_request(false, {}).unbuilt_replicas.empty());
+  log_.closed_epoch = log_.get_last_epoch();
+  EXPECT_TRUE(is_query_warm());
+}
+
 TEST_P(AggregateBuilderTest, ProposalExpires) {
   EXPECT_EQ(build_aggregates(true), AggregateBuildState::kBuilding);
   EXPECT_EQ(get_metric(kServer, "storage_kept_aggregates"), 1);

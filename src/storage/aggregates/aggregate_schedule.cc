@@ -8,6 +8,8 @@ namespace {
 // Bounds the rows by which a query must move a sliding window.
 constexpr Duration kMaxUpdateInterval = 20s;
 constexpr int kMaxAttemptCount = 5;
+// The closed epoch stands still for as long as any partition of the cluster is stalled.
+constexpr Duration kClosingTimeout = 1s;
 // After a run that has stored nothing, such as for lack of memory, a task pauses this much longer.
 constexpr int kFailurePauseFactor = 50;
 // Each of them repeats all changes of its list.
@@ -15,8 +17,10 @@ constexpr std::ptrdiff_t kMaxObservedTasksPerList = 16;
 constexpr std::size_t kMaxObservedTaskCount = 4096;
 
 bool is_due(const AggregateTask& task, const AggregateSchedule::Clock& clock) {
-  if (task.is_scheduled || clock.read_epoch < task.min_epoch || clock.time < task.earliest_time)
+  if (task.is_scheduled || clock.time < task.earliest_time ||
+      AggregateSchedule::select_run_epoch(task, clock) < task.min_epoch) {
     return false;
+  }
   // A stored aggregate is lost once the horizon passes its epoch.
   const bool is_near_horizon = 2 * task.epoch.value < clock.horizon.value + clock.read_epoch.value;
   return !task.is_built || task.attempt_count > 0 || task.is_changed ||
@@ -25,14 +29,21 @@ bool is_due(const AggregateTask& task, const AggregateSchedule::Clock& clock) {
 
 }  // namespace
 
-void AggregateSchedule::set_targets(std::vector<AggregateTarget> targets, Epoch epoch) {
+Epoch AggregateSchedule::select_run_epoch(const AggregateTask& task, const Clock& clock) {
+  const bool is_stalled = clock.read_epoch < task.min_epoch && clock.time >= task.closing_deadline;
+  return !task.is_built && is_stalled ? clock.latest_epoch : clock.read_epoch;
+}
+
+void AggregateSchedule::set_targets(std::vector<AggregateTarget> targets, const Clock& clock) {
   std::map<TaskKey, AggregateTaskPtr> previous_tasks = std::exchange(tasks_, {});
   for (AggregateTarget& target : targets) {
     const TaskKey key(target.list.node, *target.text, *target.site);
     auto previous = previous_tasks.extract(key);
     if (previous.empty()) {
       tasks_.emplace(key, std::make_shared<AggregateTask>(
-                              AggregateTask{.min_epoch = epoch, .target = std::move(target)}));
+                              AggregateTask{.min_epoch = clock.applied_epoch,
+                                            .closing_deadline = clock.time + kClosingTimeout,
+                                            .target = std::move(target)}));
       continue;
     }
     AggregateTask& task = *previous.mapped();
@@ -140,6 +151,7 @@ void AggregateSchedule::record_run(AggregateTask& task, const BackgroundBuild& b
   task.is_stored = build.is_stored;
   task.incarnation = build.incarnation;
   task.epoch = epoch;
+  task.min_epoch = std::max(task.min_epoch, epoch);
   task.earliest_time = clock.time + (build.is_stored ? Duration() : kFailurePauseFactor * duration);
   task.latest_time = clock.time + kMaxUpdateInterval;
 }

@@ -30,6 +30,8 @@ struct AggregateTask {
   Epoch min_epoch;  // Of the next one.
   MonotonicTime earliest_time;
   MonotonicTime latest_time;
+  // From then on, its first build does not wait for the closed epoch to reach `min_epoch`.
+  MonotonicTime closing_deadline;
   MonotonicTime expiry_time;  // Of an observed one.
   AggregateTarget target;
 };
@@ -40,13 +42,14 @@ class AggregateSchedule {
   struct Clock {
     MonotonicTime time;
     Epoch horizon;
-    Epoch read_epoch;
-    Epoch applied_epoch;
+    Epoch read_epoch;     // The closed one, as far as the replica retains it.
+    Epoch latest_epoch;   // The newest that a run can pin.
+    Epoch applied_epoch;  // By the writer, which may be ahead of `latest_epoch`.
   };
 
   // Replaces the tasks that are not observed. Those that remain keep their state. The lists may
-  // be absent before `epoch`.
-  void set_targets(std::vector<AggregateTarget> targets, Epoch epoch);
+  // be absent before `clock.applied_epoch`.
+  void set_targets(std::vector<AggregateTarget> targets, const Clock& clock);
   // Keeps the aggregate `id` until `expiry_time`, unless a task of a stored query does so.
   void add_observed_target(std::uint64_t id, AggregateTarget target, MonotonicTime expiry_time,
                            const Clock& clock);
@@ -60,6 +63,9 @@ class AggregateSchedule {
   // Marks the due tasks as scheduled, and returns them.
   std::vector<AggregateTaskPtr> take_due_tasks(const Clock& clock,
                                                std::span<const std::uint64_t> changed_incarnations);
+  // The epoch of a run that starts now. Only a first build passes the closed epoch: an update would
+  // move the aggregate away from the default reads of a stall.
+  static Epoch select_run_epoch(const AggregateTask& task, const Clock& clock);
   // After a run of `task` at `epoch` that has taken `duration`.
   static void record_run(AggregateTask& task, const BackgroundBuild& build, Epoch epoch,
                          Duration duration, const Clock& clock);
