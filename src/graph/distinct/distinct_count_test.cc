@@ -8,6 +8,7 @@
 #include <set>
 #include <thread>
 
+#include "graph/partials/background_build.h"
 #include "graph/test_support.h"
 #include "model/slicer.h"
 
@@ -56,6 +57,12 @@ struct Read {
   void finish_count(WorkBudget step_budget = kLargeBudget) {
     while (!count.is_done()) advance_count(step_budget);
     EXPECT_EQ(count.result, count_by_scan()) << "source " << static_cast<int>(count.source);
+  }
+  BackgroundBuild run_build(BackgroundBuild build) {
+    thread_background_build = &build;
+    while (!count.is_done()) advance_count(1000);
+    thread_background_build = nullptr;
+    return build;
   }
   std::size_t count_by_scan() const {
     std::set<std::string> values;
@@ -402,6 +409,23 @@ TEST_F(DistinctCountTest, RestartedReplicaExcludesAnEdgeWithoutAScan) {
   read.finish_count();
   EXPECT_EQ(read.count.source, Source::kRepeatIndex);
   EXPECT_LT(read.work, 2000);
+}
+
+TEST_F(DistinctCountTest, BackgroundUpdateIgnoresAnExcludedEdgeThatTheWindowLacks) {
+  create_hub(20'000);
+  const Feature feature{.property = kAmount};
+  const Epoch old_epoch = epoch_;
+  for (int count = 0; count < 2; ++count) run_read(feature, epoch_);
+  write_edge(Operation::kUpsertEdge, -2, -1,
+             {{kAt, Scalar::make_timestamp(timestamp_)}, {kAmount, Scalar::make_float(-1)}});
+  commit_epoch(1);
+  write_edge(Operation::kDeleteEdge, -2, -1);
+  commit_epoch(1);
+  run_read(feature, epoch_);
+  Read update = make_read(get_owner(), old_epoch + 1, feature);
+  update.exclusions = {{.id = make_edge_id(-2)}};
+  EXPECT_TRUE(update.run_build({.may_create = false}).is_stored);
+  EXPECT_LT(run_read(feature, epoch_).work, 2000);
 }
 
 TEST_F(DistinctCountTest, ReadOlderThanTheHistoryScans) {

@@ -107,7 +107,11 @@ auto SlidingWindow::count_keys(const Request& request, WorkBudget& budget, std::
     used->insert(dependencies_.begin(), dependencies_.end());
   }
   const Outcome outcome = moved ? *moved : Outcome::kFailed;
-  if (outcome == Outcome::kCounted) {
+  // A BackgroundBuild may leave the window at another epoch or other bounds than those of
+  // `excluded_keys`, and needs no result.
+  if (outcome == Outcome::kCounted && build == nullptr) {
+    GRAPH_CHECK(current_->epoch == read.state.epoch, "a window at epoch {} has counted epoch {}",
+                current_->epoch, read.state.epoch);
     multiset_.change_counts(request.excluded_keys, -1);
     result = multiset_.get_distinct_count();
     multiset_.change_counts(request.excluded_keys, 1);

@@ -36,7 +36,8 @@ class SlidingWindow {
   bool is_abandoned() const { return phase_ == Phase::kAbandoned; }
   std::size_t get_byte_count() const { return byte_count_.load(std::memory_order_relaxed); }
 
-  // Sets `result` if it returns kCounted. All suspended counts share their progress.
+  // Sets `result` if it returns kCounted, except for a BackgroundBuild. All suspended counts share
+  // their progress.
   Outcome count_keys(const Request& request, WorkBudget& budget, std::uint64_t& result);
   // Makes the list log its changes until the horizon passes the applied epoch.
   static void retain_changes(const DistinctRead& read);
