@@ -36,11 +36,13 @@ bool HubDetector::is_saturated(const LoadWindow& window) const {
 std::vector<NodeKey> HubDetector::select_hubs(std::span<const HubSample> candidates,
                                               Duration elapsed_time) {
   const auto min_rate = static_cast<double>(settings_.hub_split_updates_per_second);
-  const double min_update_count = min_rate * std::chrono::duration<double>(elapsed_time).count();
   std::map<NodeKey, double> previous_counts = std::exchange(update_counts_, {});
   std::map<NodeKey, LoadWindow> previous_windows = std::exchange(windows_, {});
   std::vector<HubCandidate> hubs;
   for (const HubSample& candidate : candidates) {
+    // A replica that is catching up applies events faster than they have arrived.
+    const Duration sample_time = std::max(elapsed_time, candidate.writer.applied_time);
+    const double min_update_count = min_rate * std::chrono::duration<double>(sample_time).count();
     // Growth counts toward hub_split_degree instead, since its rate during an import means nothing.
     const double update_count =
         static_cast<double>(candidate.update_count) - static_cast<double>(candidate.degree_growth);
@@ -51,7 +53,7 @@ std::vector<NodeKey> HubDetector::select_hubs(std::span<const HubSample> candida
     }
     if (candidate.update_share >= kMinSaturatingShare && !candidate.writer.is_behind_majority) {
       LoadWindow& window = windows_[candidate.key] = previous_windows[candidate.key];
-      window.elapsed_time += elapsed_time;
+      window.elapsed_time += sample_time;
       window.late_time += candidate.writer.late_time;
       window.reader_wait_time += candidate.writer.reader_wait_time;
       window.update_count += static_cast<double>(candidate.update_count);

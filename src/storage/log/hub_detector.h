@@ -16,6 +16,8 @@ struct WriterLoad {
   Duration late_time{};             // See Replica::take_late_time.
   Duration reader_wait_time{};      // See WriterTurns::take_wait_time.
   bool is_behind_majority = false;  // Its backlog then throttles no ingestion.
+  // The epoch time by which it has advanced. In a catch-up, that exceeds the elapsed time.
+  Duration applied_time{};
 };
 
 struct HubSample : HubCandidate {

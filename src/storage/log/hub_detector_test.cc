@@ -32,6 +32,17 @@ TEST(HubDetectorTest, IgnoresImportsAndLoadsThatOnePartitionHandles) {
       0s);
 }
 
+TEST(HubDetectorTest, MeasuresTheRateOfACatchUpInEpochTime) {
+  const HubCandidate node{.update_count = 400'000, .update_share = 0.9};
+  // 20,000 updates/s, applied at 20 times that rate.
+  EXPECT_EQ(find_selection_time(node, {.late_time = 250ms, .applied_time = 5s}), 0s);
+  EXPECT_EQ(find_selection_time(node, {.applied_time = 500ms}), 250ms);
+  // A replica that is falling behind keeps the elapsed time.
+  EXPECT_EQ(
+      find_selection_time({.update_count = 20'000, .update_share = 0.9}, {.applied_time = 10ms}),
+      0s);
+}
+
 TEST(HubDetectorTest, SelectsASlowerNodeThatSaturatesItsPartition) {
   const HubCandidate updated{.update_count = 30'000, .update_share = 0.8};
   const WriterLoad saturated{.late_time = 200ms};

@@ -42,14 +42,19 @@ void HubService::send_statistics() {
   HubStatistics statistics;
   std::vector<HubSample> candidates;
   CatalogPtr catalog;
+  std::map<PartitionId, TimestampMs> previous_times = std::exchange(applied_times_, {});
   for (const auto& [partition_id, replica] : replica_set_.get_replicas()) {
     const PartitionLock partition = replica->lock_partition();
     const std::vector<HubCandidate> nodes = partition->take_hub_candidates();
     const std::vector<FragmentLoad> loads = partition->take_fragment_loads(kMaxLoadCount);
+    const TimestampMs applied_time = partition->get_latest_snapshot().get_timestamp();
+    applied_times_[partition_id] = applied_time;
+    const TimestampMs previous_time =
+        previous_times.try_emplace(partition_id, applied_time).first->second;
     const WriterLoad writer{replica->take_late_time(),
                             partition->get_latch().take_writer_wait_time(),
-                            replica->get_applied_epoch() < replica_set_.get_closed_epoch()};
-    // A replica that is catching up applies faster than events arrive.
+                            replica->get_applied_epoch() < replica_set_.get_closed_epoch(),
+                            std::chrono::milliseconds(applied_time - previous_time)};
     if (!replica->is_serving()) continue;
     catalog = partition->get_latest_snapshot().get_catalog();
     if (catalog->cluster_version < kFourthClusterVersion) continue;

@@ -28,6 +28,7 @@ class HubService {
   HubDetector detector_{context_.settings};
   OwnedTimer timer_;
   MonotonicTime last_statistics_time_;
+  std::map<PartitionId, TimestampMs> applied_times_;  // Of the replicas, at that time.
 };
 
 }  // namespace epochgraph::storage
