@@ -13,6 +13,7 @@ The [standby threads](loop-takeover.md) sleep for 1 ms at a time, so they measur
 | --- | --- | --- |
 | Which workers | Those with 100 or more queries and reads a second | Pings and epochs must not make an idle cluster spin. |
 | Is it needed | From 4% of wake-ups over 0.5 ms late, until fewer than 2% are | The quiet host had 0.5 to 2.5%. With thresholds of 2 and 0.7% it polled for most of the time, and gained nothing. |
+| Is the hypervisor the cause | From 2% of the CPU time withheld, until less than 1% is | A host's own load also delays wake-ups ([PROMISE-380](../bugs/PROMISE-380-polling-under-the-own-load.md)). The measurements below predate this rule. |
 | Are CPUs spare | Half a CPU and an eighth of the CPUs stay idle, and the cgroup and its ancestors stay below three quarters of their quotas | Polling then takes nothing from other threads. |
 | Does it protect | The hypervisor takes less than 4% of the polling time | A host that limits the machine's CPU time stops spinning threads too. |
 | After a refusal | Retry after 0.5 s, doubling to 32 s, with jitter | The servers of a host see the same idle CPUs. |

@@ -3,7 +3,7 @@
 Two comparisons with 0.3.0 (`5464eea8`) on an otherwise idle virtual machine with 32 cores. Each alternated the two builds three times, with one driver.
 No checked answer was wrong. Lists are in the order of the runs, and cores that the hypervisor withheld are in parentheses.
 
-**Checkouts are slower than in 0.3.0 on a quiet host, and the cause was not found.** Hubs, cold aggregates and stalls improved.
+**Checkouts are slower than in 0.3.0 on a quiet host, and these runs did not find [the cause](../bugs/PROMISE-380-polling-under-the-own-load.md).** Hubs, cold aggregates and stalls improved.
 
 ## First comparison
 

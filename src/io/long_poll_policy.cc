@@ -15,6 +15,11 @@ constexpr Duration kContendedCheckInterval = 25ms;
 // A quiet host has 1 to 2% of late wake-ups, and gains nothing from polling.
 constexpr double kStartLateShare = 0.04;
 constexpr double kStopLateShare = 0.02;
+// The host's own load also delays wake-ups, and polling then adds to that load. A quiet hypervisor
+// withholds under 0.5% of the CPU time.
+constexpr double kStartWithheldShare = 0.02;
+constexpr double kStopWithheldShare = 0.01;
+constexpr double kWithheldSampleWeight = 0.25;  // The kernel counts in ticks of 10 ms.
 // A hypervisor that takes more from running threads limits the machine's CPU time, which polling
 // would use up.
 constexpr double kMaxStolenShare = 0.04;
@@ -40,7 +45,10 @@ void LongPollPolicy::record_sample(const SchedulingSample& sample, double random
   // A sample with few wake-ups has less weight.
   const double count_weight = std::min(1.0, sample.wake_up_count / kFullWeightWakeUpCount);
   update_average(late_share_, sample.late_wake_up_count, sample.wake_up_count, count_weight);
-  const bool is_slow = sample.has_stall || late_share_ >= kStartLateShare || is_polling_;
+  update_average(withheld_share_, sample.withheld_share, 1, kWithheldSampleWeight);
+  const bool is_hypervisor_busy =
+      late_share_ >= kStartLateShare && withheld_share_ >= kStartWithheldShare;
+  const bool is_slow = sample.has_stall || is_hypervisor_busy || is_polling_;
   slow_time_left_ = is_slow ? kSlowDuration : std::max(slow_time_left_ - kInterval, Duration());
   check_interval_ = slow_time_left_ > Duration() ? kSlowCheckInterval : kQuietCheckInterval;
   if (sample.spare_cpu_count < kMinSpareCpuCount / 2) check_interval_ = kContendedCheckInterval;
@@ -50,7 +58,7 @@ void LongPollPolicy::record_sample(const SchedulingSample& sample, double random
   if (!is_polling_) {
     time_to_retry_ = std::max(time_to_retry_ - kInterval, Duration());
     is_polling_ =
-        time_to_retry_ == Duration() && late_share_ >= kStartLateShare &&
+        time_to_retry_ == Duration() && is_hypervisor_busy &&
         sample.spare_cpu_count >= min_spare_cpu_count_ + kPollCpuCount * sample.loaded_loop_count;
     stolen_share_ = 0;
     poll_duration_ = {};
@@ -63,7 +71,8 @@ void LongPollPolicy::record_sample(const SchedulingSample& sample, double random
   if (poll_duration_ >= kStableDuration) retry_delay_ = kMinRetryDelay;
   const bool is_harmful =
       stolen_share_ > kMaxStolenShare || sample.spare_cpu_count < min_spare_cpu_count_;
-  is_polling_ = !is_harmful && late_share_ >= kStopLateShare;
+  is_polling_ =
+      !is_harmful && late_share_ >= kStopLateShare && withheld_share_ >= kStopWithheldShare;
   if (!is_harmful) return;
   // The servers of a host see the same spare CPUs, and must not all retry together.
   time_to_retry_ = std::chrono::duration_cast<Duration>(retry_delay_ * (0.5 + random_fraction));

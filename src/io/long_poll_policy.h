@@ -1,7 +1,7 @@
 // Decides whether the loaded workers of a process poll for milliseconds instead of sleeping. A busy
 // hypervisor delays a virtual CPU that wakes up, and hardly one that keeps running. Polling takes
-// a CPU for each worker, so it needs both late wake-ups and spare CPUs. It performs no I/O.
-// See journal/design/late-wake-ups.md.
+// a CPU for each worker, so it needs late wake-ups, withheld time and spare CPUs. It performs no
+// I/O. See journal/design/late-wake-ups.md.
 #pragma once
 
 #include <cstddef>
@@ -19,6 +19,7 @@ struct SchedulingSample {
   Duration stolen_poll_time{};         // The part that a hypervisor withheld.
   double spare_cpu_count = 0;          // See SpareCpuMeter.
   bool has_stall = false;              // A wake-up was later than kStallDelay.
+  double withheld_share = 0;           // See SpareCpuMeter.
 };
 
 class LongPollPolicy {
@@ -47,6 +48,7 @@ class LongPollPolicy {
   Duration slow_time_left_{};  // For which the host still counts as slow.
   // Moving averages.
   double late_share_ = 0;
+  double withheld_share_ = 0;
   double stolen_share_ = 0;
   Duration poll_duration_{};  // Since the polling began.
   Duration time_to_retry_{};

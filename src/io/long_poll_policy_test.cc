@@ -15,7 +15,8 @@ class LongPollPolicyTest : public testing::Test {
       SchedulingSample sample{.loaded_loop_count = 1,
                               .wake_up_count = 400,
                               .late_wake_up_count = late_count_,
-                              .spare_cpu_count = spare_cpu_count_ - (is_polling ? 0.75 : 0)};
+                              .spare_cpu_count = spare_cpu_count_ - (is_polling ? 0.75 : 0),
+                              .withheld_share = withheld_share_};
       if (is_polling) sample.poll_time = LongPollPolicy::kInterval;
       sample.stolen_poll_time = sample.poll_time * stolen_percent_ / 100;
       poll_time += sample.poll_time;
@@ -28,6 +29,7 @@ class LongPollPolicyTest : public testing::Test {
   std::size_t late_count_ = 40;
   double spare_cpu_count_ = 4;
   int stolen_percent_ = 0;
+  double withheld_share_ = 0.09;
 };
 
 TEST_F(LongPollPolicyTest, PollsOnlyWhileWakeUpsAreLate) {
@@ -40,6 +42,18 @@ TEST_F(LongPollPolicyTest, PollsOnlyWhileWakeUpsAreLate) {
   EXPECT_EQ(run_for(10s), 1);
   late_count_ = 6;
   run_for(2s);
+  EXPECT_EQ(run_for(10s), 0);
+}
+
+TEST_F(LongPollPolicyTest, WakeUpsThatOnlyTheOwnLoadDelaysStartNoPolling) {
+  withheld_share_ = 0.004;
+  EXPECT_EQ(run_for(10s), 0);
+  EXPECT_EQ(policy_.get_check_interval(), 5ms);
+  withheld_share_ = 0.09;
+  run_for(1s);
+  EXPECT_EQ(run_for(10s), 1);
+  withheld_share_ = 0.004;
+  run_for(6s);
   EXPECT_EQ(run_for(10s), 0);
 }
 
@@ -66,7 +80,7 @@ TEST_F(LongPollPolicyTest, NeverStartsWithoutSpareCpus) {
 TEST_F(LongPollPolicyTest, LargeHostNeedsMoreSpareCpusAndEachLoopItsOwn) {
   LongPollPolicy policy(16);
   const auto is_polling_after = [&](std::size_t loop_count, double spare_count) {
-    policy.record_sample({loop_count, 400, 40, {}, {}, spare_count}, 0.5);
+    policy.record_sample({loop_count, 400, 40, {}, {}, spare_count, false, 0.09}, 0.5);
     return policy.should_poll();
   };
   EXPECT_FALSE(is_polling_after(1, 2.2));

@@ -107,7 +107,8 @@ void LoopThreadPool::update_policy(MonotonicTime now) {
                                 totals.poll_time - previous.poll_time,
                                 totals.stolen_poll_time - previous.stolen_poll_time,
                                 cpu_meter_.measure_spare_cpus(now),
-                                has_stall_.exchange(false)};
+                                has_stall_.exchange(false),
+                                cpu_meter_.get_withheld_share()};
   policy_.record_sample(sample, std::uniform_real_distribution<>()(random_generator_));
   check_interval_ = policy_.get_check_interval();
   for (LoopState& state : loops_) state.loop.set_long_polling_enabled(policy_.should_poll());

@@ -4,8 +4,10 @@
 #include <unistd.h>
 
 #include <algorithm>
+#include <array>
 #include <fstream>
 #include <limits>
+#include <sstream>
 #include <utility>
 
 #include "io/thread_scheduling.h"
@@ -16,22 +18,34 @@ namespace {
 // A quota applies to each period of about 100 ms, and the load of single periods varies.
 constexpr double kUsableQuotaShare = 0.75;
 
-Duration read_idle_time(const std::string& root_directory) {
+// Of the CPUs that the calling thread may use.
+struct CpuTimes {
+  Duration idle_time{};
+  Duration mean_withheld_time{};
+};
+
+CpuTimes read_cpu_times(const std::string& root_directory) {
   cpu_set_t cpu_set{};
   sched_getaffinity(0, sizeof(cpu_set), &cpu_set);
   std::ifstream file(root_directory + "/proc/stat");
-  std::int64_t tick_count = 0;
-  // cpuN USER NICE SYSTEM IDLE IOWAIT ..., after a line for all CPUs.
-  for (std::string name; file.ignore(std::numeric_limits<std::streamsize>::max(), '\n') >> name &&
-                         name.starts_with("cpu");) {
-    std::int64_t busy_ticks = 0;
-    std::int64_t idle_ticks = 0;
-    std::int64_t io_wait_ticks = 0;
-    file >> busy_ticks >> busy_ticks >> busy_ticks >> idle_ticks >> io_wait_ticks;
-    if (CPU_ISSET(std::strtoul(name.c_str() + 3, nullptr, 10), &cpu_set))
-      tick_count += idle_ticks + io_wait_ticks;
+  const Duration tick = Duration(1s) / sysconf(_SC_CLK_TCK);
+  Duration idle_time{};
+  Duration withheld_time{};
+  int cpu_count = 0;
+  // cpuN USER NICE SYSTEM IDLE IOWAIT IRQ SOFTIRQ STEAL ..., after a line for all CPUs.
+  file.ignore(std::numeric_limits<std::streamsize>::max(), '\n');
+  for (std::string line; std::getline(file, line) && line.starts_with("cpu");) {
+    std::istringstream fields(line.substr(3));
+    std::size_t cpu_index = 0;
+    std::array<std::int64_t, 8> ticks{};
+    fields >> cpu_index;
+    for (std::int64_t& tick_count : ticks) fields >> tick_count;
+    if (!CPU_ISSET(cpu_index, &cpu_set)) continue;
+    idle_time += (ticks[3] + ticks[4]) * tick;
+    withheld_time += ticks[7] * tick;
+    ++cpu_count;
   }
-  return tick_count * (Duration(1s) / sysconf(_SC_CLK_TCK));
+  return {idle_time, withheld_time / std::max(cpu_count, 1)};
 }
 
 // Returns zero if it is unknown.
@@ -58,7 +72,9 @@ double SpareCpuMeter::measure_spare_cpus(MonotonicTime now) {
     return std::chrono::duration<double>(value - std::exchange(counter, value)) /
            (now - previous_time);
   };
-  double spare_count = update_counter(idle_time_, read_idle_time(root_directory_));
+  const CpuTimes times = read_cpu_times(root_directory_);
+  withheld_share_ = std::max(0.0, update_counter(mean_withheld_time_, times.mean_withheld_time));
+  double spare_count = update_counter(idle_time_, times.idle_time);
   for (Cgroup& cgroup : cgroups_) {
     const std::optional<double> quota = read_cpu_quota(cgroup.directory);
     if (!quota) continue;

@@ -18,6 +18,8 @@ class SpareCpuMeter {
   // or the least remainder of three quarters of a quota of its cgroups, if that is less. It is at
   // most 0 for the first call, and if the kernel's counters are unreadable.
   double measure_spare_cpus(MonotonicTime now);
+  // The share of those CPUs' time that a hypervisor withheld in the last measured interval.
+  double get_withheld_share() const { return withheld_share_; }
 
  private:
   struct Cgroup {
@@ -29,6 +31,8 @@ class SpareCpuMeter {
   std::vector<Cgroup> cgroups_;  // That of the process, and its ancestors.
   MonotonicTime time_ = MonotonicTime::max();
   Duration idle_time_{};
+  Duration mean_withheld_time_{};
+  double withheld_share_ = 0;
 };
 
 }  // namespace epochgraph

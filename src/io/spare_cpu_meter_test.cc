@@ -17,10 +17,10 @@ class SpareCpuMeterTest : public testing::Test {
   }
 
   // Only the first of the two CPUs is in the affinity mask.
-  double measure_after(Duration uptime, int idle_ticks) {
-    write_file("/proc/stat", fmt::format("cpu  9 9 9 9 9 9\ncpu{} 7 7 7 {} 0 7\n"
+  double measure_after(Duration uptime, int idle_ticks, int stolen_ticks = 0) {
+    write_file("/proc/stat", fmt::format("cpu  9 9 9 9 9 9\ncpu{} 7 7 7 {} 0 7 7 {}\n"
                                          "cpu1023 1 1 1 {} 0 1\nintr 5 5 5 5 5 5\n",
-                                         sched_getcpu(), idle_ticks, uptime / 10ms));
+                                         sched_getcpu(), idle_ticks, stolen_ticks, uptime / 10ms));
     if (!meter_) meter_.emplace(directory_.get_path("root"));
     return meter_->measure_spare_cpus(MonotonicTime(uptime));
   }
@@ -32,6 +32,13 @@ class SpareCpuMeterTest : public testing::Test {
 TEST_F(SpareCpuMeterTest, CountsTheIdleTimeOfTheAllowedCpus) {
   EXPECT_LE(measure_after(10s, 900), 0);
   EXPECT_DOUBLE_EQ(measure_after(12s, 1050), 0.75);
+}
+
+TEST_F(SpareCpuMeterTest, MeasuresTheTimeThatTheHypervisorWithholds) {
+  measure_after(10s, 900, 500);
+  EXPECT_EQ(meter_->get_withheld_share(), 0);
+  measure_after(12s, 1000, 550);
+  EXPECT_DOUBLE_EQ(meter_->get_withheld_share(), 0.25);
 }
 
 TEST_F(SpareCpuMeterTest, SubtractsTheUsageFromTheQuotaOfAnAncestor) {
