@@ -94,6 +94,14 @@ TEST_F(SlowMachineTest, DistantGatewayIsReady) {
   EXPECT_THAT(list_unready_gateways(), IsEmpty());
 }
 
+TEST_F(SlowMachineTest, GatewayReturnsAfterItsDistanceHasGrown) {
+  simulator.network.get_link_delay = [&](ServerId sender, ServerId receiver) {
+    return sender == gateways[0] || receiver == gateways[0] ? 15ms : 0ms;
+  };
+  run_for(30s);
+  EXPECT_THAT(list_unready_gateways(), IsEmpty());
+}
+
 class SlowReplicaTest : public SlowMachineTest {
  protected:
   SlowReplicaTest() : SlowMachineTest({}, {}) {}

@@ -28,6 +28,17 @@ constexpr int kMaxRelaxationCount = 6;
 constexpr Duration kTrialDuration = 3s;
 constexpr Duration kBackoffUnit = 1s;
 constexpr int kMaxFailedTrialCount = 6;
+// A probe is due early once the throughput has risen by this factor, as at the end of a fault.
+constexpr double kEarlyProbeThroughputRatio = 1.25;
+constexpr Duration kMinProbeInterval = 1s;
+constexpr Duration kMaxProbeInterval = 5s;
+constexpr double kSettledLatencyRatio = 1.1;
+constexpr int kProbeWindowCount = 3;
+constexpr double kProbeLimitFactor = 2;
+// At saturated servers a probe raises the latency by at least this factor, and the throughput by at
+// most this one.
+constexpr double kSaturatedLatencyRatio = 1.25;
+constexpr double kSaturatedThroughputRatio = 1.5;
 
 double count_seconds(Duration duration) { return std::chrono::duration<double>(duration).count(); }
 
@@ -43,8 +54,9 @@ double LoadShedder::Window::compute_failure_ratio() const {
 }
 
 double LoadShedder::compute_limit(Duration timeout) const {
-  return std::max(
-      {efficient_limit_, min_limit_, throughput_ * count_seconds(timeout) * kTargetLatencyRatio});
+  return (probe_window_count_ ? kProbeLimitFactor : 1) *
+         std::max({efficient_limit_, min_limit_,
+                   throughput_ * count_seconds(timeout) * kTargetLatencyRatio});
 }
 
 void LoadShedder::record_arrival(std::int64_t statement_count, Duration timeout, bool is_refused,
@@ -64,6 +76,7 @@ void LoadShedder::record_arrival(std::int64_t statement_count, Duration timeout,
 
 void LoadShedder::record_execution(Duration elapsed, Duration timeout) {
   ++window_.execution_count;
+  window_.latency_sum += count_seconds(elapsed);
   if (elapsed > timeout / 4) ++window_.slow_count;
   // Deadline timers fire slightly early.
   if (elapsed > timeout - timeout / 16) ++window_.timeout_count;
@@ -76,7 +89,15 @@ void LoadShedder::finish_window(MonotonicTime now) {
   const bool is_slow =
       duration <= kMaxWindowDuration &&
       window_.required_throughput_sum / window_.arrival_count > kSlowLatencyRatio * throughput;
-  is_active_ ? update_limit(is_slow, throughput, now) : update_activation(is_slow, throughput, now);
+  if (duration > kMaxWindowDuration) probe_window_count_.reset();
+  if (!is_active_) {
+    update_activation(is_slow, throughput, now);
+  } else if (probe_window_count_) {
+    update_probe(throughput, now);
+  } else {
+    update_limit(is_slow, throughput, now);
+    if (is_active_ && is_probe_due(now)) probe_window_count_ = 0;
+  }
   window_ = {.start_time = now};
 }
 
@@ -91,13 +112,36 @@ void LoadShedder::update_activation(bool is_slow, double throughput, MonotonicTi
   }
   is_active_ = true;
   activation_time_ = now;
-  initial_throughput_ = throughput_;
+  latency_ = window_.get_mean_latency();
+  probe_time_ = now;
+  probed_throughput_ = initial_throughput_ = throughput_;
   min_limit_ = kTighteningFactor * window_.get_mean_statement_count();
   slow_window_count_ = relaxation_count_ = 0;
 }
 
+bool LoadShedder::is_probe_due(MonotonicTime now) const {
+  const bool has_risen = throughput_ > kEarlyProbeThroughputRatio * probed_throughput_;
+  // A limit or a latency that is still moving would hide the probe's effect.
+  if (min_limit_ > efficient_limit_ || latency_ > kSettledLatencyRatio * window_.get_mean_latency())
+    return false;
+  return now - probe_time_ >= (has_risen ? kMinProbeInterval : kMaxProbeInterval);
+}
+
+void LoadShedder::update_probe(double throughput, MonotonicTime now) {
+  // Timeouts keep the latency from rising.
+  const bool is_saturated = window_.timeout_count > kMinRefusalRatio * window_.execution_count ||
+                            (window_.get_mean_latency() >= kSaturatedLatencyRatio * latency_ &&
+                             throughput <= kSaturatedThroughputRatio * throughput_);
+  if (!is_saturated && ++*probe_window_count_ < kProbeWindowCount) return;
+  is_active_ = is_saturated;
+  probe_window_count_.reset();
+  probe_time_ = now;
+  probed_throughput_ = throughput_;
+}
+
 void LoadShedder::update_limit(bool is_slow, double throughput, MonotonicTime now) {
   throughput_ += (throughput - throughput_) / 4;
+  latency_ += (window_.get_mean_latency() - latency_) / 4;
   // Random arrivals below the capacity also reach a low limit, but more often find few statements.
   const bool has_many_refusals =
       window_.refusal_count >

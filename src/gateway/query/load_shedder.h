@@ -4,11 +4,14 @@
 //
 // Latency alone does not prove an overload, so the limit applies only once requests are also
 // refused or time out without it. It is relaxed and then lifted when it is rarely reached, or when
-// it lowers the throughput, as on a slow network. See journal/design/load-shedding.md.
-// Threads: the event loop's.
+// it lowers the throughput, as on a slow network. The throughput at its start may be that of a
+// fault, so a regular probe doubles the limit, and lifts it unless the servers are saturated. See
+// journal/design/load-shedding.md. Threads: the event loop's.
 #pragma once
 
+#include <algorithm>
 #include <cstdint>
+#include <optional>
 
 #include "base/time.h"
 
@@ -34,6 +37,7 @@ class LoadShedder {
  private:
   struct Window {
     double get_mean_statement_count() const { return statement_count_sum / arrival_count; }
+    double get_mean_latency() const { return latency_sum / std::max(execution_count, 1.0); }
     // The share of the requests that were refused, plus that of the statements that timed out.
     double compute_failure_ratio() const;
 
@@ -46,6 +50,7 @@ class LoadShedder {
     double statement_count_sum = 0;
     double required_throughput_sum = 0;
     double execution_count = 0;
+    double latency_sum = 0;  // In seconds.
     double slow_count = 0;
     double timeout_count = 0;
   };
@@ -53,6 +58,8 @@ class LoadShedder {
   double compute_limit(Duration timeout) const;
   void finish_window(MonotonicTime now);
   void update_activation(bool is_slow, double throughput, MonotonicTime now);
+  bool is_probe_due(MonotonicTime now) const;
+  void update_probe(double throughput, MonotonicTime now);
   void update_limit(bool is_slow, double throughput, MonotonicTime now);
 
   const double efficient_limit_;
@@ -69,8 +76,13 @@ class LoadShedder {
   // While active.
   MonotonicTime activation_time_;
   double initial_throughput_ = 0;
+  double latency_ = 0;    // In seconds; a moving average.
   double min_limit_ = 0;  // Moves the limit gradually, so that a loss of throughput shows early.
-  int relaxation_count_ = 0;  // Less the windows that have tightened the limit.
+  int relaxation_count_ = 0;               // Less the windows that have tightened the limit.
+  std::optional<int> probe_window_count_;  // The finished ones, during a probe.
+  // At the end of the last probe, or at the activation.
+  MonotonicTime probe_time_;
+  double probed_throughput_ = 0;
 };
 
 }  // namespace epochgraph

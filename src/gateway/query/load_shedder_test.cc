@@ -137,6 +137,23 @@ TEST_F(LoadShedderTest, SlowNetworkDoesNotActivateTheLimit) {
   }
 }
 
+TEST_F(LoadShedderTest, LimitEndsWithTheFaultThatActivatedIt) {
+  for (const Duration delay : {21ms, 30ms, 60ms, 100ms}) {
+    for (const double rate : {250, 350, 500, 1500}) {
+      for (const double fault_capacity : {5, 100}) {
+        network_delay = delay;
+        capacity = fault_capacity;
+        max_queue_delay = 1h;
+        run_load(rate, 3s);
+        capacity = 5000;
+        run_load(rate, 6s);
+        EXPECT_EQ(run_load(rate, 5s).failure_count, 0)
+            << delay / 1ms << " ms, rate " << rate << ", capacity " << fault_capacity;
+      }
+    }
+  }
+}
+
 TEST_F(LoadShedderTest, LimitThatLowersTheThroughputIsLifted) {
   for (const Duration delay : {30ms, 60ms, 100ms}) {
     network_delay = delay;

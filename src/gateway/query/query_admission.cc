@@ -19,6 +19,7 @@ constexpr int kQueueDelayDivisor = 8;
 constexpr int kBurstDelayDivisor = 3;
 // This fraction of the limits on pending queries is reserved for cheap ones.
 constexpr int kReserveDivisor = 16;
+constexpr std::int64_t kNonWaitingReserveDivisor = 4;
 // Grants may take this fraction of the available memory.
 constexpr int kGrantDivisor = 2;
 // An upper estimate of a statement's entries in the coordinator, the runner and the response.
@@ -198,6 +199,18 @@ Status QueryAdmission::check_request(const QueryRequest& input, std::size_t inpu
     }
     record_arrival(options.timeout, /*is_refused=*/false, now);
   }
+  // In a stall, such requests accumulate for their whole timeout. They must leave room for others.
+  if (may_wait_for_epoch(input)) {
+    const std::int64_t pending_count = pending_statement_count_.get_total();
+    const std::int64_t limit = settings_.max_pending_queries;
+    if (pending_count >= limit - limit / kNonWaitingReserveDivisor) {
+      return make_error(ErrorCode::kThrottled,
+                        "overloaded: {} queries are pending, and a request that waits for an epoch "
+                        "may use only three quarters of max_pending_queries",
+                        pending_count);
+    }
+    RETURN_IF_ERROR(check_pending_limits(CostClass::kUnknown, input_bytes));
+  }
   // Without load, the statements' costs make no difference.
   if (runner_.get_queued_count() == 0 &&
       check_load(CostClass::kUnknown, max_delay, input_bytes, now))
@@ -211,6 +224,10 @@ Status QueryAdmission::check_request(const QueryRequest& input, std::size_t inpu
 Status QueryAdmission::check_load(CostClass cost, Duration max_delay, std::size_t input_bytes,
                                   MonotonicTime now) const {
   RETURN_IF_ERROR(check_queue_delay(runner_.get_queue_delay(cost, now), max_delay));
+  return check_pending_limits(cost, input_bytes);
+}
+
+Status QueryAdmission::check_pending_limits(CostClass cost, std::size_t input_bytes) const {
   const std::int64_t pending_count = pending_statement_count_.get_total();
   const std::int64_t pending_bytes = pending_bytes_.get_total();
   const auto get_share = [&](std::int64_t limit) {

@@ -49,6 +49,7 @@ class QueryAdmission {
   void record_arrival(Duration timeout, bool is_refused, MonotonicTime now);
   Status check_load(CostClass cost, Duration max_delay, std::size_t input_bytes,
                     MonotonicTime now) const;
+  Status check_pending_limits(CostClass cost, std::size_t input_bytes) const;
   // For a request that may wait for an epoch. Adds its statements to the projected queues.
   Status reserve_capacity(const QueryRequest& input, MonotonicTime now);
 

@@ -422,6 +422,18 @@ TEST_F(QueryCoordinatorTest, RefusesAtOnceWhenTheQueueIsTooSlowOrFull) {
   EXPECT_TRUE(run_query(kLocalQuery)->results.at(0));
 }
 
+TEST_F(ImmediateReplyTest, RequestsThatWaitForAnEpochGetNoOtherRefused) {
+  run_query(kLocalQuery);
+  for (int index = 0; index < 100; ++index)
+    send_request({{{kLocalQuery}}, {.min_epoch = Epoch(1'000'000)}});
+  EXPECT_EQ(get_error(*outcomes.back().result).code, ErrorCode::kThrottled);
+  for (const std::string_view text : {kLocalQuery, {"RETURN 2"}}) {
+    const Result<QueryResponse>& response = run_query(text);
+    EXPECT_TRUE(response && response->results.at(0)) << text;
+  }
+  cluster.run_for(5s);
+}
+
 TEST(QueryAdmissionTest, OneRequestWithLargeParametersGetsNoOtherRefused) {
   constexpr std::size_t kLimitBytes = 1 << 20;
   FakeCluster cluster;

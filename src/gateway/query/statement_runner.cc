@@ -432,7 +432,7 @@ void StatementRunner::admit_runs_of(CostClass cost, MonotonicTime now) {
     const std::uint64_t id = queue.front();
     Run* run = runs_.find_object(id);
     // A statement that has spent half its time in the queue would probably only waste work.
-    const bool is_late = run != nullptr && now - run->queue_time > run->task.deadline - now;
+    const bool is_late = run != nullptr && run->is_late(now);
     if (run != nullptr && !is_late && !has_free_slot(cost))
       return concurrency_limit_.record_saturation();
     queue.pop_front();
@@ -451,8 +451,13 @@ bool StatementRunner::has_low_priority_slot() const {
 
 void StatementRunner::admit_low_priority_runs() {
   while (!low_priority_queue_.empty() && has_low_priority_slot()) {
-    const std::uint64_t id = low_priority_queue_.front();
-    low_priority_queue_.pop_front();
+    // Under a sustained overload, the oldest statement would start just before its deadline, and
+    // waste its slot. So the newest one starts, and the oldest may time out in the queue.
+    const Run* oldest = runs_.find_object(low_priority_queue_.front());
+    const bool takes_newest = oldest != nullptr && oldest->is_late(loop_.get_time());
+    const std::uint64_t id =
+        takes_newest ? low_priority_queue_.back() : low_priority_queue_.front();
+    takes_newest ? low_priority_queue_.pop_back() : low_priority_queue_.pop_front();
     if (Run* run = runs_.find_object(id)) {
       set_phase(*run, Phase::kLowRunning);
       low_running_count_.add_amount(1);

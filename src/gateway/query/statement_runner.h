@@ -108,6 +108,9 @@ class StatementRunner final : private ReadListener {
   };
 
   struct Run {
+    // Whether over half of its time has passed.
+    bool is_late(MonotonicTime now) const { return now - queue_time > task.deadline - now; }
+
     StatementTask task;
     MonotonicTime queue_time;
     MonotonicTime start_time;

@@ -28,13 +28,13 @@ class StatementRunnerTest : public testing::Test {
   }
 
   std::uint64_t run_statement(StatementRunner& target, std::string_view text,
-                              std::int64_t count = 0) {
+                              std::int64_t count = 0, Duration timeout = 60s) {
     const MonotonicTime now = context.loop.get_time();
     const std::uint64_t id = target.start_statement(
         {.plan = *compile_plan(text, view.get_timeline().get_newest_catalog(), settings.query),
          .parameters = Value::make_map({{"count", Value::make_int(count)}}),
          .snapshot = {view.get_timeline().get_closed_epoch()},
-         .deadline = now + 60s},
+         .deadline = now + timeout},
         true, now);
     cluster.run_for(50ms);
     return id;
@@ -66,6 +66,18 @@ TEST_F(StatementRunnerTest, QueuedStatementTakesTheSlotThatAnotherWorkerFrees) {
   other_runner.cancel_statement(other_id);
   cluster.run_for(50ms);
   EXPECT_EQ(metrics.read_count, 3);
+}
+
+TEST_F(StatementRunnerTest, NewStatementPassesOneThatHasWaitedForHalfItsTimeout) {
+  const std::uint64_t running_id = run_statement(runner, kScan);
+  run_statement(runner, kScan);
+  const std::uint64_t late_id = run_statement(runner, kScan, 0, 240ms);
+  cluster.run_for(30ms);
+  run_statement(runner, kScan);
+  runner.cancel_statement(running_id);
+  cluster.run_for(10ms);
+  ASSERT_EQ(metrics.read_count, 3);
+  EXPECT_THAT(runner.describe_timeout(late_id).message, testing::HasSubstr("waited"));
 }
 
 TEST_F(StatementRunnerTest, ShortTextIsNotCompiledBehindLongOnes) {

@@ -23,8 +23,21 @@ constexpr Duration kMinReportLifetime = 2s;
 // A load balancer needs a few health checks. Clients without one reconnect to this gateway.
 constexpr Duration kMinHandlerInterval = 1s;
 constexpr Duration kMaxHandlerInterval = 64s;
+// A period has enough round trips that even a starved machine answers one promptly.
+constexpr Duration kMinDistancePeriod = 10s;
+constexpr int kMinDistanceRoundTripCount = 32;
 
 }  // namespace
+
+Duration DelayMonitor::PeerDistance::record_round_trip(Duration round_trip, MonotonicTime now) {
+  if (round_trip_count_ >= kMinDistanceRoundTripCount && now - start_time_ >= kMinDistancePeriod) {
+    previous_minimum_ = std::exchange(minimum_, Duration::max());
+    round_trip_count_ = 0;
+  }
+  if (round_trip_count_++ == 0) start_time_ = now;
+  minimum_ = std::min(minimum_, round_trip);
+  return std::min(previous_minimum_, minimum_);
+}
 
 DelayMonitor::DelayMonitor(const ServerContext& context, ClusterView& view,
                            const GatewayDirectory& directory, SharedServerDelays& shared_delays)
@@ -40,7 +53,7 @@ DelayMonitor::DelayMonitor(const ServerContext& context, ClusterView& view,
     const auto entry = peers_.find(server);
     if (entry == peers_.end()) return;
     entry->second.report = {};
-    entry->second.min_round_trip = Duration::max();
+    entry->second.distance = {};
   });
   view.add_listener([this] {
     if (view_.get_timeline().get_newest_catalog() != catalog_) update_peers();
@@ -76,11 +89,12 @@ DelayMonitor::Peer* DelayMonitor::record_report(ServerId sender, const DelayRepo
 void DelayMonitor::handle_reply(ServerId sender, const DelayProbeReply& reply) {
   Peer* peer = record_report(sender, reply.report);
   if (peer == nullptr || peer->probe_time != MonotonicTime(reply.send_time)) return;
-  const Duration round_trip = context_.loop.get_time() - *std::exchange(peer->probe_time, {});
-  peer->min_round_trip = std::min(peer->min_round_trip, round_trip);
+  const MonotonicTime now = context_.loop.get_time();
+  const Duration round_trip = now - *std::exchange(peer->probe_time, {});
+  const Duration distance = peer->distance.record_round_trip(round_trip, now);
   // A round trip to one of the slower peers shows mostly that peer's delay.
   if (reply.report.delay.value_or(Duration()) <= median_peer_delay_)
-    meter_.record_round_trip(round_trip - peer->min_round_trip);
+    meter_.record_round_trip(round_trip - distance);
 }
 
 void DelayMonitor::run_tick() {

@@ -27,12 +27,25 @@ class DelayMonitor {
   void set_withdrawal_handler(Task handler) { withdrawal_handler_ = std::move(handler); }
 
  private:
+  // The minimum of the recent round trips, which is no delay. It follows a change of the route.
+  class PeerDistance {
+   public:
+    // Returns the distance.
+    Duration record_round_trip(Duration round_trip, MonotonicTime now);
+
+   private:
+    Duration previous_minimum_ = Duration::max();
+    // Of the current period.
+    Duration minimum_ = Duration::max();
+    MonotonicTime start_time_;
+    int round_trip_count_ = 0;
+  };
   struct Peer {
     bool is_gateway = false;  // And not draining.
     DelayReport report;
     MonotonicTime receive_time;
-    std::optional<MonotonicTime> probe_time;    // Of the unanswered probe.
-    Duration min_round_trip = Duration::max();  // The distance to the peer, which is no delay.
+    std::optional<MonotonicTime> probe_time;  // Of the unanswered probe.
+    PeerDistance distance;
   };
 
   DelayReport make_report() const { return {meter_.get_delay(), is_withdrawn_}; }
