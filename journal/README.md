@@ -198,6 +198,10 @@ Some commit ids [no longer resolve](design/unreleased-work.md#commit-ids-that-no
 - [Independent check of release 0.3.0](design/independent-check-of-0.3.0.md)
 - [Scale 5, Kafka, import and suppression at cluster version 4](design/runs-cluster-version-4.md)
 - [Four failures in the first full run of cluster version 4](design/ci-failures-of-version-4.md)
+- [Figures up to version 0.3.0](design/figures-up-to-0.3.0.md)
+- [Hubs, long reads and stored aggregates at their limits](design/hub-limits-test.md)
+- [Narrowed promises and contradictions of the manual](design/promises-and-contradictions.md)
+- [Tests that could not fail, and the disk space of CI](design/stricter-tests.md)
 
 ## Bugs
 
@@ -575,6 +579,11 @@ One entry for each bug: who found it, its cause, the fix and its test. The READM
 - [CRASH-282: queries fail after a third of their timeout when a partition's replicas are all slow](bugs/CRASH-282-slow-replicas-count-as-silent.md)
 - [CRASH-283: a third of the queries fail at eight times the peak rate](bugs/CRASH-283-lower-query-capacity.md)
 - [CRASH-290: a slow schema command stalls the leader repeatedly](bugs/CRASH-290-slow-schema-command.md)
+- [CRASH-300: load shedding outlasted the fault that started it](bugs/CRASH-300-shedding-outlasts-a-fault.md)
+- [CRASH-302: waiting checkouts made a gateway refuse plain reads](bugs/CRASH-302-waiting-checkouts-refuse-reads.md)
+- [CRASH-303: the throughput of expensive queries collapsed under overload](bugs/CRASH-303-expensive-queries-collapse.md)
+- [CRASH-311: no aggregate is built while closing is stalled](bugs/CRASH-311-no-aggregate-builds-in-a-stall.md)
+- [CRASH-314: a background update fails a check and discards a sliding window](bugs/CRASH-314-background-update-subtracts-an-absent-edge.md)
 - [SEC-1: input after a TLS `close_notify` was buffered without a limit](bugs/SEC-1-input-after-close-notify.md)
 - [SEC-2: request headers alone made a gateway allocate gigabytes](bugs/SEC-2-declared-body-size.md)
 - [SEC-3: clients without a token blocked other clients](bugs/SEC-3-clients-without-a-token.md)
@@ -745,9 +754,12 @@ One entry for each bug: who found it, its cause, the fix and its test. The READM
 - [PROMISE-170: `import --from` refused a valid export](bugs/PROMISE-170-export-without-ttl-and-order.md)
 - [PROMISE-180: repeating a command of 0.3.0 did not record it](bugs/PROMISE-180-repeat-leaves-no-record.md)
 - [PROMISE-181: the guard of stored queries missed computed keys](bugs/PROMISE-181-guard-misses-computed-keys.md)
+- [PROMISE-301: a longer route withdrew a gateway until it restarted](bugs/PROMISE-301-longer-route-withdraws-a-gateway.md)
+- [PROMISE-380: workers polled under their own load, and checkouts were slower than in 0.3.0](bugs/PROMISE-380-polling-under-the-own-load.md)
 - [R1: `backup recover` accepted a majority of old disks](bugs/R1-recovery-from-old-disks.md)
 - [R2: a small step of most clocks removed edges early](bugs/R2-small-clock-step-removes-edges.md)
 - [R5: a data row was skipped as a title](bugs/R5-title-that-is-a-row.md)
+- [R8: a source's age can be too small (open)](bugs/R8-source-age-behind-cut-off-brokers.md)
 - [R9: times and decimals of Kafka Connect's Protobuf converter](bugs/R9-connect-protobuf-types.md)
 - [R10: an upsert of an edge that has expired only by the clocks keeps its other properties](bugs/R10-upsert-of-a-hidden-edge.md)
 - [R11: every later clock gap postponed a suppression](bugs/R11-suppression-ends-late.md)
@@ -755,9 +767,18 @@ One entry for each bug: who found it, its cause, the fix and its test. The READM
 - [R12: an unknown header or total in a CSV file is stored as data](bugs/R12-csv-rows-with-two-meanings.md)
 - [R13: an `--id-from` key that two shards shared merged two edges](bugs/R13-key-of-two-shards.md)
 - [R14: only the gateway checked `if_version`](bugs/R14-if-version-at-the-leader.md)
+- [R17: the largest hub's partition throttles ingestion at three sites (open)](bugs/R17-largest-hub-throttles-ingestion.md)
+- [R19: a paused partition stops acknowledgements and ages default reads (open)](bugs/R19-paused-partition-ages-default-reads.md)
+- [R20: a returned site was ready before its replicas](bugs/R20-returned-site-is-ready-too-early.md)
+- [R24: a regular expression keeps a thread for up to a minute after its timeout](bugs/R24-match-outlasts-its-timeout.md)
+- [R26: a trimmed log stranded a committed bulk load](bugs/R26-load-stranded-by-a-trimmed-log.md)
+- [R27: whoever has a backup can test whether a suppressed id existed](bugs/R27-suppressed-ids-can-be-tested.md)
+- [R30: the p99 exceeds 50 ms on separate machines (open)](bugs/R30-latency-on-separate-machines.md)
+- [R34: a large replica restarts in more than 20 s (open)](bugs/R34-slow-restart-of-a-large-replica.md)
 - [R39: a migrated condition skipped a message that lacks its field](bugs/R39-migrated-condition-skips-message.md)
 - [R40: replicas in one failure domain were neither reported nor moved](bugs/R40-shared-failure-domain.md)
 - [R42: a mistyped member of a large value matched nothing](bugs/R42-mistyped-member-of-a-large-value.md)
+- [R43: moves count the same free space twice (partly fixed)](bugs/R43-shared-free-space.md)
 - [R46: a query set and a schema change could pass each other](bugs/R46-concurrent-set-and-schema.md)
 - [TEST-1: `test_unread_responses_are_bounded` failed once in CI](bugs/TEST-1-unread-responses.md)
 - [TEST-2: The comparison with Neo4j accepted wrong results](bugs/TEST-2-neo4j-comparison-accepted-wrong-results.md)

@@ -1,0 +1,20 @@
+# Tests that could not fail, and the disk space of CI
+
+| Record | Weakness | Change | Seen to fail |
+| --- | --- | --- | --- |
+| R50 | Most expected failures accepted any assertion, and three any exception, so a broken set-up passed. | All use `expect_bug`, which accepts only `BugIsPresent`. `require_fix` raises it for the one condition that the bug breaks. Only the two that depend on a race are not strict. | With a client whose calls fail, nine sampled cases were expected failures before, and all fail now. |
+| R35 | ThreadSanitizer skipped the model test of the threaded replay. | It runs `ReadsEqualReferenceGraphAfterShardedReplays`. The other excluded unit tests have one thread, and the excluded cluster tests measure memory. | |
+| R36 | Two runs of a query could each read 1.5 times as much as a scan. | Only one may exceed the scan, and the three runs together may not exceed three scans. | |
+| R37 | The site histories skipped without `/dev/net/tun`, also in CI. | They fail there, like the others. | |
+| R51 | The test of moved Bolt connections waited for 240 s in every build. | It waits for 60 s without a sanitizer. | |
+
+## Disk space
+
+One CI run failed 29 tests, because its machine's disk was full: old clones and test directories were still on it. CI itself now needs less.
+
+| | Before | After |
+| --- | --- | --- |
+| The release build, with thin archives and compressed debug information | 2.8 GB | 1.6 GB |
+| Files that the cluster tests of one build leave behind | 3.1 GB | Those of failed tests and of shared fixtures |
+
+The build with AddressSanitizer takes 6.4 GB. The recorded histories now start first, because they ended the cluster stage alone.
