@@ -15,4 +15,4 @@ Any delay of over 400 ms from all sequencers had the same effect, whatever the s
 
 **Cost.** The member still sends such an epoch a second time, for the new subscription. An epoch that arrives in parts is accepted only from the current subscription.
 
-**Test.** `SlowMemberTest.SubscribersAcceptLateAnswers` fails without the fix.
+**Test.** `SlowMemberTest.SubscribersAcceptLateAnswers` fails without the fix. With the quota of 1%, the restore took 17 s in one run on a busy machine; without the fix it had not ended after 40 s.

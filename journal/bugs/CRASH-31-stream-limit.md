@@ -16,5 +16,8 @@ A tombstone with the name and position keeps the sequencers' and gateways' memor
 and so equals a higher `max_stream_count`. A hash of each deleted name would take about 8 bytes and raise the bound by a large
 factor. It needs a new part in snapshots, backups and the gateways' feed, and was not built.
 
+The earlier throttle, at 157 long streams per GiB, comes from the hashes of each stream's latest 100,000 events. Evicting those of idle streams would lose no event,
+but would refuse replays that docs/http-api.md promises to compare. They would have to move to the disk, which was not attempted.
+
 **Test.** `test_stream_limit_leaves_a_way_to_add_streams` in `tests/known_bugs/test_streams_and_restores.py` is
 marked as expected to fail.
