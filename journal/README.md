@@ -196,6 +196,7 @@ Some commit ids [no longer resolve](design/unreleased-work.md#commit-ids-that-no
 - [Independent check of hub aggregates and resource budgets](design/independent-check-of-aggregates-and-budgets.md)
 - [Independent check of checkout requests, close records and column batches](design/independent-check-of-checkouts.md)
 - [Independent check of release 0.3.0](design/independent-check-of-0.3.0.md)
+- [Check of the gateways under overload and faults](design/gateway-limits-check.md)
 - [Scale 5, Kafka, import and suppression at cluster version 4](design/runs-cluster-version-4.md)
 - [Four failures in the first full run of cluster version 4](design/ci-failures-of-version-4.md)
 - [Figures up to version 0.3.0](design/figures-up-to-0.3.0.md)
