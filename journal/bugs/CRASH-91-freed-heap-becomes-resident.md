@@ -13,4 +13,4 @@ lose the flag instead. If the kernel's mode is `always`, all arenas get these ho
 **Cost.** One more `madvise` for each release and each reuse of released pages, and more mappings. A partly released range keeps small pages. The effect on latency was not measured.
 
 **Test.** `tests/cluster/memory/test_huge_page_memory.py` counts the bytes that khugepaged could fill, since that takes minutes.
-`ArenaTest.RegionWithAReleasedSlabIsNoHugePageUntilItIsFullAgain`.
+`ArenaTest.RegionWithAReleasedSlabIsNoHugePageUntilItIsFullAgain`. In the review's reproduction the gateway stayed at 85 MiB (one run).

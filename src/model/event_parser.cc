@@ -72,7 +72,8 @@ std::string describe_value(element value) {
   if (value.is_array()) return "an array";
   if (value.is_string()) return "the string " + quote_text(value.get_string().value_unsafe());
   if (value.type() != simdjson::dom::element_type::DOUBLE) return simdjson::minify(value);
-  return fmt::format("the float {}", value.get_double().value_unsafe());
+  const std::string number = fmt::format("{}", value.get_double().value_unsafe());
+  return "the float " + number + (number.find_first_of(".e") == std::string::npos ? ".0" : "");
 }
 
 // Returns null for an array or an object.

@@ -54,6 +54,7 @@ def format_line(event: dict, seq=2) -> str:
         (format_line(upsert_node(("Account", "1"))), "int"),
         (format_line(upsert_node(("Account", 2**63))), "int"),
         (format_line(upsert_node(("Account", 1.5))), "int"),
+        (format_line(upsert_node(("Account", 5.0))), "the float 5.0"),
         (format_line(upsert_node(ACCOUNT, contry="NL")), "contry"),
         (format_line(upsert_node(ACCOUNT, country=1)), "country"),
         (format_line(upsert_node(ACCOUNT, flagged_at=1799227800)), "seconds"),
