@@ -36,7 +36,7 @@ A model tester of Bolt sessions found two faults in the first form of this fix, 
 
 | Fault | Fix |
 | --- | --- |
-| Replicas that were cut off only from the sequencers counted as down, so one client's rollback failed all default reads of their partition | A replica counts as down only if it has also closed its connection to this gateway. One that falls silent counts as running, and the second case below applies. |
+| Replicas that were cut off only from the sequencers counted as down, so one client's rollback failed all default reads of their partition | A replica counts as down only if it has [closed its connection to this gateway](WRONG-360-rollback-just-after-replicas-stop.md). One that falls silent counts as running, and the second case below applies. |
 | `ROLLBACK` waited without end for a gateway that had started without a link to the sequencers, and so did not know the cluster version | A gateway that has received the field also sends it. The wait ends after 2 s in any case. |
 
 **Cost.** In a stall, such a rollback takes a round trip to every gateway, and up to 2 s if one has just fallen silent. Other clients' default Bolt transactions then have `closed: false`.

@@ -71,8 +71,9 @@ class ReadDispatcher {
                                    const LocalPayloadHandler* local_handler = nullptr);
   // Does nothing if the read has ended.
   void cancel_read(std::uint64_t read_id);
-  // Whether the sequencers report that all replicas of `partition` are down, and each has closed
-  // its connection since its last reply. Otherwise it may be cut off only from the sequencers.
+  // Whether each replica of the stalled `partition` has closed or refused a connection since its
+  // last message. The sequencers report a replica as down later, and also if it is cut off only
+  // from them.
   bool is_partition_down(PartitionId partition) const;
   // The read's partition, if it is outstanding and no replica answers.
   std::optional<PartitionId> find_stalled_partition(std::uint64_t read_id) const;
@@ -131,6 +132,9 @@ class ReadDispatcher {
 
   void apply_view();
   void update_down_partitions();
+  // Pings the stalled partitions' replicas without a connection, so that is_partition_down notices
+  // a restart although no read is sent.
+  void reconnect_stalled_replicas();
   // Whether the sequencers report the read's partition as down, and the read itself confirms that
   // for each replica. The report alone would fail the first reads after the partition resumes.
   bool is_partition_stopped(const Read& read);
@@ -194,6 +198,7 @@ class ReadDispatcher {
   absl::flat_hash_map<PartitionId, MonotonicTime> silent_partitions_;
   // Since when the sequencers report a partition as stalled and all of its replicas as down.
   absl::flat_hash_map<PartitionId, MonotonicTime> down_partitions_;
+  MonotonicTime next_reconnection_time_ = MonotonicTime::min();
   Epoch closed_epoch_;
   TimestampMs newest_applied_time_ = 0;
 };

@@ -238,5 +238,27 @@ TEST_F(UncommittedEpochTest, DoesNotStopTheQueriesOfAPartitionThatLacksIt) {
   EXPECT_EQ(read_pooled_epoch(), cluster.closed_epoch);
 }
 
+TEST_F(UncommittedEpochTest, BindsBeforeTheSequencersReportTheStoppedReplicas) {
+  for (const ServerId id : FakeCluster::kReplicas) cluster.simulator.get_server(id).kill_process();
+  cluster.health.stalled_partitions = {{PartitionId(0), cluster.closed_epoch}};
+  cluster.run_for(100ms);
+  announce_epoch();
+  EXPECT_EQ(read_pooled_epoch(), epoch);
+}
+
+TEST_F(UncommittedEpochTest, DoesNotStopTheQueriesOfARestartedReplicaThatLacksIt) {
+  for (const ServerId id : FakeCluster::kReplicas) cluster.simulator.get_server(id).kill_process();
+  cluster.health.stalled_partitions = {{PartitionId(0), cluster.closed_epoch}};
+  cluster.run_for(100ms);
+  announce_epoch();
+  Messenger& messenger =
+      cluster.simulator.get_server(FakeCluster::kReplicas[0]).start_process().messenger;
+  messenger.register_handler<ServerReportRequest>([&](ServerId sender, ServerReportRequest&&) {
+    messenger.send_message(sender, ServerReport{});
+  });
+  cluster.run_for(500ms);
+  EXPECT_EQ(read_pooled_epoch(), cluster.closed_epoch);
+}
+
 }  // namespace
 }  // namespace epochgraph
