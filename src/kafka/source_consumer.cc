@@ -111,8 +111,11 @@ void SourceConsumer::initialize_caught_up_time(bool has_positions) {
   const TimestampMs wall_time = context_.loop.get_wall_time();
   const SourceWatermark watermark = source_.progress.watermark;
   if (!has_positions) {
-    time = time.value_or(wall_time);
-    return;
+    // Release 0.3.0 saved no time for its start, which may be of any age.
+    const bool starts_after_messages = std::ranges::any_of(source_.definition.start_offsets,
+                                                           [](auto offset) { return offset > 0; });
+    if (!time) time = starts_after_messages ? source_.definition.start_time : wall_time;
+    if (time) return;
   }
   if (watermark == SourceWatermark()) return;
   time = std::max(time, find_min_commit_time(context_.get_timeline(), watermark, wall_time));

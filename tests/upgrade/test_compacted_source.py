@@ -65,6 +65,26 @@ def test_source_keeps_its_caught_up_time_across_a_restart(
         assert_passes_compacted_offset(cluster, broker)
 
 
+def test_start_offset_without_a_position_has_no_caught_up_time(
+    cluster: Cluster, broker: ScriptedBroker, select_binary  # noqa: F811
+) -> None:
+    broker.partitions[0] = make_timed_log([START_MS, None, START_MS], 0)
+    source = create_source(cluster, broker)
+    source.put_definition(start={"0": 1})
+    source.wait_for_state("halted", "has no record")
+    cluster.stop_nodes()
+    select_binary(BINARY)
+    cluster.start_nodes()
+    source = create_source(cluster, broker)
+    source.put_definition(allow_compaction=[], start={"0": 1})
+    source.wait_for_state("halted", EXPIRY_CAUSE)
+    assert fetch_person_ids(source.client) == []
+
+    source.put_definition(allow_compaction=[], start={"0": 1})
+    source.wait_for_offsets([3])
+    assert fetch_person_ids(source.client) == [2]
+
+
 def test_catch_up_after_a_rollback_replaces_the_saved_time(
     cluster: Cluster, broker: ScriptedBroker, select_binary  # noqa: F811
 ) -> None:
