@@ -86,8 +86,8 @@ ImportInput resolve_input(const ImportOptions& options) {
   }
   const ExportManifest manifest = read_export_manifest(options.export_directory);
   verify_export_checksums(options.export_directory, manifest, options.thread_count);
-  std::vector<std::string> stream_names;
-  stream_names.reserve(manifest.positions.size());
+  std::vector<std::string> stream_names(manifest.import_records.begin(),
+                                        manifest.import_records.end());
   for (const auto& [name, position] : manifest.positions) stream_names.push_back(name);
   return {make_export_options(), list_export_sources(options.export_directory, manifest), manifest,
           select_exported_records(stream_names)};

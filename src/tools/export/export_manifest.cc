@@ -40,6 +40,10 @@ ExportManifest parse_manifest(const std::string& path, const std::string& text) 
                           get_text(document["epoch_time"]), simdjson::minify(document["schema"])};
   const simdjson::dom::object positions = document["positions"];
   for (const auto [stream, position] : positions) manifest.positions.emplace_back(stream, position);
+  if (document["import_records"].error() != simdjson::NO_SUCH_FIELD) {
+    for (const std::string_view name : get_array(document["import_records"]))
+      manifest.import_records.emplace(name);
+  }
   for (const JsonElement file : get_array(document["files"])) {
     const std::string file_path = get_text(file["path"]);
     if (("/" + file_path + "/").find("/../") != std::string::npos) {
@@ -76,7 +80,13 @@ std::string format_export_manifest(const ExportManifest& manifest) {
   writer.write_key("schema").write_raw(manifest.schema_json).write_key("positions").begin_object();
   for (const auto& [stream, position] : manifest.positions)
     writer.write_key(stream).write_unsigned(position);
-  writer.end_object().write_key("files").begin_array();
+  writer.end_object();
+  if (!manifest.import_records.empty()) {
+    writer.write_key("import_records").begin_array();
+    for (const std::string& name : manifest.import_records) writer.write_string(name);
+    writer.end_array();
+  }
+  writer.write_key("files").begin_array();
   for (const auto& [source, row_count, byte_count, checksum] : manifest.files) {
     writer.begin_object().write_key("path").write_string(source.path);
     writer.write_key(source.is_edge_file() ? "type" : "label").write_string(source.name);

@@ -2,6 +2,7 @@
 // Errors are thrown as ErrorException.
 #pragma once
 
+#include <set>
 #include <string>
 #include <vector>
 
@@ -29,6 +30,8 @@ struct ExportManifest {
   std::vector<ExportedFile> files;  // Those of nodes first.
   // The time at which its edges were live, if that is not `epoch_time`. It is only written.
   std::string unconfirmed_time;
+  // The names of records that a copy needs besides those in `positions`. See ImportRecords.
+  std::set<std::string> import_records;
 };
 
 std::string format_export_manifest(const ExportManifest& manifest);

@@ -13,6 +13,7 @@
 #include "tools/backup/id_text_table.h"
 #include "tools/directory_lock.h"
 #include "tools/export/table_writer.h"
+#include "tools/import/import_records.h"
 #include "tools/json_document.h"
 #include "tools/location.h"
 #include "tools/parallel_tasks.h"
@@ -186,8 +187,12 @@ ExportManifest write_manifest(const ExportState& state, const BackupManifest& sn
                           {},
                           state.files};
   if (state.unconfirmed_time) manifest.unconfirmed_time = format_timestamp(*state.unconfirmed_time);
-  for (const BackupStream& stream : snapshot.streams)
+  std::vector<std::string> stream_names;
+  for (const BackupStream& stream : snapshot.streams) {
     manifest.positions.emplace_back(stream.stream, stream.position);
+    stream_names.push_back(stream.stream);
+  }
+  manifest.import_records = format_dropped_records(state.schema, stream_names);
   std::ranges::sort(manifest.files, {}, [](const ExportedFile& file) {
     return std::pair(file.source.is_edge_file(), file.source.path);
   });

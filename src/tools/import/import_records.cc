@@ -7,6 +7,7 @@
 #include <filesystem>
 
 #include "base/text.h"
+#include "tools/csv/csv_columns.h"
 #include "tools/file_checksum.h"
 #include "tools/import/content_checksums.h"
 #include "tools/location.h"
@@ -87,6 +88,10 @@ bool lacks_records(const std::string& name, const ImportStreams& streams) {
          streams.get_accepted_seq(format_record({parse_subject(name), "complete"})) == 0;
 }
 
+std::string format_dropped_record(std::string_view edge_type, std::string_view property_name) {
+  return format_record({hash_text(normalize_name(property_name), hash_text(edge_type)), "dropped"});
+}
+
 // Equal bytes in two partitions are different rows, whichever directory a command names.
 // So are those that take their ids or endpoints from other columns.
 std::string format_target(const FileSummary& file) {
@@ -143,12 +148,28 @@ std::set<std::string> select_exported_records(const std::vector<std::string>& st
   for (const std::string& name : stream_names) {
     Record record = parse_record(name);
     if (record.kind == "key" || record.kind == "ids" || record.kind == "format" ||
-        record.kind == "size")
+        record.kind == "size" || record.kind == "dropped")
       records.insert(name);
     if (lacks_records(name, streams)) records.insert(format_record({0, "legacy"}));
     if (is_sum_of_a_run(record, names)) {
       record.fields[1] = 0;
       records.insert(format_record(record));
+    }
+  }
+  return records;
+}
+
+std::set<std::string> format_dropped_records(const Schema& schema,
+                                             const std::vector<std::string>& stream_names) {
+  AcceptedSeqs seqs;
+  for (const std::string& name : stream_names) seqs[name] = 1;
+  const ImportStreams streams(std::move(seqs));
+  std::set<std::string> records;
+  if (!ImportRecords(streams, false).has_unrecorded_run_before_drop(schema)) return records;
+  for (const EdgeTypeDefinition& type : schema.edge_types) {
+    for (const PropertyDefinition& property : type.properties) {
+      if (!type.is_dropped && property.is_dropped && property.type != ScalarType::kString)
+        records.insert(format_dropped_record(type.name, property.former_name.name));
     }
   }
   return records;
@@ -197,6 +218,11 @@ bool ImportRecords::has_unrecorded_run_before_drop(const Schema& schema) const {
     return lacks_records(entry.first, streams_) &&
            !has_change_count(entry.first, schema.destructive_change_count);
   });
+}
+
+bool ImportRecords::has_dropped_record(std::string_view edge_type,
+                                       std::string_view property_name) const {
+  return streams_.get_accepted_seq(format_dropped_record(edge_type, property_name)) > 0;
 }
 
 std::uint8_t ImportRecords::get_id_formats(const IdColumn& column) const {

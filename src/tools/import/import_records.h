@@ -9,6 +9,7 @@
 //   import-OWNER-0-v3-record-format-GENERATION-FORMATS    an IdColumn
 //   import-FINGERPRINT-0-v3-record-complete               its -v2 runs have all their records
 //   import-0-0-v3-record-legacy                           an export had a run without records
+//   import-PROPERTY-0-v3-record-dropped                   its origin dropped this after such a run
 //
 // All fields are hexadecimal, and the first has 16 digits. FILE is a hash of a file's decompressed
 // bytes and of its target, and STREAM one of the run's name, or 0 if that is in another cluster.
@@ -35,6 +36,10 @@ struct RecordedFile {
 
 // The records among `stream_names`, those of an export, that also hold for a copy of its graph.
 std::set<std::string> select_exported_records(const std::vector<std::string>& stream_names);
+// For an export, whose schema omits them: a record of each dropped edge property of `schema` that
+// a run among `stream_names` may have hashed.
+std::set<std::string> format_dropped_records(const Schema& schema,
+                                             const std::vector<std::string>& stream_names);
 
 class ImportRecords {
  public:
@@ -47,6 +52,8 @@ class ImportRecords {
   const std::optional<std::string>& get_unrecorded_run() const { return unrecorded_run_; }
   // Whether such a stream may be older than the last destructive change of `schema`.
   bool has_unrecorded_run_before_drop(const Schema& schema) const;
+  // Whether the graph is a copy, and format_dropped_records has listed a similar name for it.
+  bool has_dropped_record(std::string_view edge_type, std::string_view property_name) const;
   // The IdFormat bits that are recorded for the label or edge type.
   std::uint8_t get_id_formats(const IdColumn& column) const;
   bool has_key_record(const KeyColumn& column) const { return find_key_record(column) != nullptr; }

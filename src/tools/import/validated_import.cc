@@ -209,10 +209,14 @@ void ValidatedImport::infer_key_types(const ImportRecords& records, EdgeProbe& e
         return has_run_before_drop && entry.is_dropped && entry.type != ScalarType::kString &&
                is_column_of(column, entry.former_name.name);
       });
+      const std::string& name = column.name.empty() ? column.header : column.name;
+      const bool is_dropped_in_origin = records.has_dropped_record(type, name);
       const auto [value_count, null_count] = cell_counts.at(key.name_hash);
       // A column of nulls stores no value, so the edges cannot contradict its property's type.
-      if (dropped == properties.end() && (key.type == ScalarType::kString || value_count == 0))
+      if (dropped == properties.end() && !is_dropped_in_origin &&
+          (key.type == ScalarType::kString || value_count == 0)) {
         continue;
+      }
       // An import that hashed the column as its property's type also stored its values.
       std::optional<bool> has_value = false;
       if (find_property(properties, column.name) && !column.name.empty())
@@ -226,6 +230,15 @@ void ValidatedImport::infer_key_types(const ImportRecords& records, EdgeProbe& e
                         "first repeat a command that it ran for this edge type, or pass --new-ids "
                         "if none of its rows will be imported again",
                         quote_text(dropped->former_name.name)));
+      }
+      if (is_dropped_in_origin) {
+        file.header->throw_at(
+            0, key.column_index,
+            fmt::format("before this graph was exported, version 0.3.0 may have hashed this column "
+                        "of --id-from as the dropped property {} or as text, and another type "
+                        "would store its rows twice; add that property with its former type if it "
+                        "existed at those imports, and in either case pass --new-ids once",
+                        quote_text(name)));
       }
       if (!has_value.has_value()) continue;
       if (null_count > 0) {

@@ -104,6 +104,23 @@ def test_dropped_key_property_needs_a_command_of_release_030(
     assert fetch_row(cluster, "MATCH ()-[s:SENT]->() RETURN count(s)") == [2]
 
 
+def test_copy_of_an_export_knows_the_dropped_key_property(
+    cluster: Cluster, start_cluster, tmp_path: Path
+):
+    append_run_of_release_030(cluster.create_client())
+    put_edge_properties(cluster, tmp_path, {})
+    for name in ["copy", "copy_of_copy"]:
+        run_command("export", "--url", cluster.get_url(), "--to", tmp_path / name)
+        cluster = start_cluster(partitions=1, replicas=1, sequencers=1, gateways=1, storage_nodes=1)
+        run_import(cluster, "--from", tmp_path / name)
+        error = get_refusal(cluster, *write_transfers(tmp_path / "a.csv", 2), *UTC)
+        assert 'dropped property "at"' in error
+    put_edge_properties(cluster, tmp_path, {"at": "timestamp"})
+    run_import(cluster, *write_transfers(tmp_path / "a.csv", 2), *UTC, "--new-ids")
+    run_import(cluster, *write_transfers(tmp_path / "a.csv", 3), *UTC)
+    assert count_edges(cluster) == 3
+
+
 def write_fees(path: Path, *fees: str) -> list[str]:
     rows = [f"1,2,r{index},{fee}\n" for index, fee in enumerate(fees)]
     path.write_text("from,to,reference,fee\n" + "".join(rows))
