@@ -7,9 +7,23 @@
 #include <thread>
 
 #include "gateway/view/restore_state.h"
+#include "rpc/metadata/command_history.h"
 
 namespace epochgraph {
 namespace {
+
+TEST(UnrecordedCommandsTest, CompletionOfARestoreChangesEverySubject) {
+  Catalog catalog;
+  catalog.cluster_version = kFourthClusterVersion;
+  UnrecordedCommands commands;
+  commands.record_epoch(catalog, {Epoch(5), 1, {{"orders", 1}}});
+  EXPECT_TRUE(commands.check_subject(kSchemaSubject, Epoch(4)));
+  commands.record_epoch(catalog, {Epoch(7), 1, {{std::string(kRestoreCompletionStream), 1}}});
+  for (const std::string_view subject : {kSchemaSubject, std::string_view("source/command/s")}) {
+    EXPECT_FALSE(commands.check_subject(subject, Epoch(6)));
+    EXPECT_TRUE(commands.check_subject(subject, Epoch(7)));
+  }
+}
 
 TEST(RecentStreamsTest, ListsAllStreamsOrThoseThatAdvancedLast) {
   FeedUpdate update{.base = EpochSummary{Epoch(1), 1, {{"a", 1}, {"b", 1}, {"c", 1}}, Catalog()},

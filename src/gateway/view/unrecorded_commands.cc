@@ -4,6 +4,7 @@
 
 #include "rpc/metadata/command_history.h"
 #include "rpc/metadata/query_set_keys.h"
+#include "rpc/metadata/restore_record.h"
 
 namespace epochgraph {
 namespace {
@@ -41,6 +42,8 @@ void UnrecordedCommands::record_epoch(const Catalog& previous, const EpochSummar
     if (!update.key.starts_with(kQuerySetPrefix)) continue;
     record_change(std::string(kQuerySetSubjectPrefix) + update.key.substr(kQuerySetPrefix.size()));
   }
+  if (std::ranges::count(summary.positions, kRestoreCompletionStream, &StreamPosition::stream) > 0)
+    record_change(kRestoreCompletionSubject);
   if (!summary.catalog) return;
   if (summary.catalog->schema != previous.schema) record_change(kSchemaSubject);
   if (!have_same_members(summary.catalog->topology, previous.topology))
@@ -52,6 +55,9 @@ Status UnrecordedCommands::check_subject(std::string_view subject, Epoch epoch) 
   const auto change = change_epochs_.find(subject);
   if (change != change_epochs_.end() && change->second > epoch)
     return make_conflict_error("another command has changed", subject, epoch);
+  const auto restore = change_epochs_.find(kRestoreCompletionSubject);
+  if (restore != change_epochs_.end() && restore->second > epoch)
+    return make_conflict_error("a restore has changed", subject, epoch);
   const bool is_inferred = subject.starts_with(kQuerySetSubjectPrefix) ||
                            subject == kSchemaSubject || subject == kNodesSubject ||
                            subject == kLoadSubject;
