@@ -19,9 +19,15 @@ A model tester of the clocks showed that each new leader restarted that delay, s
 **Second fix.** Hosts that rebooted one after another with wrong clocks each counted the error as their downtime, although the others had measured the time. If the log's time is confirmed when a member joins, it now counts [only the time since its start](CRASH-262-slow-commit-after-a-reboot.md).
 `SmallStepAtSuccessiveRebootsNeedsConfirmation` shows it.
 
-**What remains.** Most sequencers reboot at once, or while the time is unconfirmed, with clocks that are ahead by less than the step limit. After a reboot of all, the inputs equal those of a longer downtime, so every rule that ever adopts a downtime by itself adopts this error too.
-The only other rule needs an operator after every such reboot. Where a minority kept running, its monotonic clock could refute the step; that was not tried. `tests/known_bugs/test_clock_gaps.py` has the expected failure.
+**Third fix.** If most sequencers rebooted at once, they counted a clock error as downtime although a minority had kept running. Each member now sends the last time on which its wall clock agreed with a confirmed epoch,
+advanced by its uptime, and a rebooted member adopts no downtime beyond the latest such time. That also holds for a reboot at an unconfirmed time.
+Discarding the downtime altogether would have brought CRASH-262 back. So would a time that only the log confirms, since a member that joins after slow commits starts behind.
+The first attempt sent the field only after `ancestry`, which a member that has never restarted lacks; `SmallStepAtARebootOfTheMajorityNeedsConfirmation` failed with it.
+A member whose own downtime was never adopted, because its clock was corrected, sends no time. If all rebooted so, they still adopt a later step up to that size, as before.
 
-**Cost.** After a pause of most sequencers' virtual machines with frozen clocks, the status has a problem until `POST /v1/clock`. Queries and checkouts continue.
+**What remains.** The rebooted sequencers hear no process that has run since the time was last confirmed, as after a reboot of all, and have clocks that are ahead by less than the step limit. After a reboot of all, the inputs equal those of a longer downtime, so every rule that ever adopts a downtime by itself adopts this error too.
+The only other rule needs an operator after every such reboot. `tests/known_bugs/test_clock_gaps.py` has the expected failure.
+
+**Cost.** After a pause of most sequencers' virtual machines with frozen clocks, the status has a problem until `POST /v1/clock`. So it has if the only surviving member was paused in that way while the others rebooted. Queries and checkouts continue. From cluster version 5 on, `PeerUpdate` has one more field.
 
 **Tests.** `LeaderChangeDoesNotRestartTheDelayOfAStep`, `SmallStepOfRunningClocksNeedsConfirmation` and `CorrectedSmallStepDestroysNoEdge`. Four tests of `ClockTest` need a member that adopts a step, and now reboot all members at once during it.

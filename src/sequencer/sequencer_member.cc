@@ -75,7 +75,8 @@ SequencerMember::SequencerMember(const ServerContext& context, const SequencerSe
       update.closed_epoch = Epoch();
       update.reports.clear();
     }
-    if (update.ancestry.value) raft_.record_ancestry(sender, *update.ancestry.value);
+    if (update.ancestry.value && !update.ancestry.value->predecessors.empty())
+      raft_.record_ancestry(sender, *update.ancestry.value);
     peers_.handle_update(sender, std::move(update));
   });
   register_handler<VersionReply>([this](ServerId server, const VersionReply& reply) {
@@ -305,7 +306,7 @@ void SequencerMember::run_iteration() {
   }
   progress_.advance_closed_epoch();
   clock_.update_offset(history_.get_state().timestamp, is_time_unconfirmed(),
-                       history_.get_catalog().schema);
+                       history_.get_catalog().schema, peers_.estimate_measured_time());
   run_periodic_work(now);
 
   // After a restart, the voters of the log's end can be newer than the applied catalog.

@@ -30,7 +30,8 @@ std::int64_t ClockFilter::compute_step_age_ms(const ClockReading& reading) const
 }
 
 void ClockFilter::record_reading(const ClockReading& reading, TimestampMs epoch_time,
-                                 std::int64_t max_step_ms) {
+                                 std::int64_t max_step_ms,
+                                 std::optional<TimestampMs> measured_time) {
   const auto& [uptime_ms, wall_time] = reading;
   if (uptime_ms - recent_step_uptime_ms_ > kStepReportMs) recent_step_ms_ = 0;
   const std::int64_t offset_ms = wall_time - uptime_ms;
@@ -47,8 +48,13 @@ void ClockFilter::record_reading(const ClockReading& reading, TimestampMs epoch_
   }
   const std::int64_t effective_step_ms =
       step_ms < 0 ? step_ms : std::clamp<std::int64_t>(wall_time - epoch_time, 0, step_ms);
-  max_plausible_offset_ms_ = std::max(max_plausible_offset_ms_, offset_ms_);
-  const bool is_plausible = offset_ms - max_plausible_offset_ms_ <= kMaxHealthySkewMs;
+  max_earlier_offset_ms_ = std::max(max_earlier_offset_ms_, offset_ms_);
+  std::int64_t downtime_offset_ms = downtime_offset_ms_;
+  // A measured time that the log has passed is that of a clock which has stood still.
+  if (measured_time && *measured_time >= epoch_time - kMaxHealthySkewMs)
+    downtime_offset_ms = std::min(downtime_offset_ms, *measured_time - uptime_ms);
+  const bool is_plausible =
+      offset_ms - std::max(max_earlier_offset_ms_, downtime_offset_ms) <= kMaxHealthySkewMs;
   if (effective_step_ms > (is_plausible ? max_step_ms : kMaxHealthySkewMs)) {
     // The other members' time is no guess, so this one need not stay behind it.
     if (epoch_time - uptime_ms - offset_ms_ > kClockToleranceMs)

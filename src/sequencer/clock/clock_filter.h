@@ -4,6 +4,7 @@
 // may be the downtime of a reboot.
 #pragma once
 
+#include <algorithm>
 #include <cstdint>
 #include <optional>
 
@@ -34,13 +35,20 @@ class ClockFilter {
   // The filter's time is the uptime plus `offset_ms`. The wall clock was `downtime_ms` ahead of
   // that when the host had booted.
   explicit ClockFilter(std::int64_t offset_ms = 0, std::int64_t downtime_ms = 0)
-      : offset_ms_(offset_ms), max_plausible_offset_ms_(offset_ms + downtime_ms) {}
+      : offset_ms_(offset_ms),
+        max_earlier_offset_ms_(offset_ms),
+        downtime_offset_ms_(offset_ms + downtime_ms) {}
 
   // `epoch_time` is that of a committed epoch. The part of a step up to it can do no harm.
-  void record_reading(const ClockReading& reading, TimestampMs epoch_time,
-                      std::int64_t max_step_ms);
+  // `measured_time`, another member's, limits the downtime; see MemberClock::get_measured_time.
+  void record_reading(const ClockReading& reading, TimestampMs epoch_time, std::int64_t max_step_ms,
+                      std::optional<TimestampMs> measured_time = std::nullopt);
 
   std::int64_t get_offset_ms() const { return offset_ms_; }
+  // Whether the downtime still makes a step forward plausible.
+  bool has_pending_downtime() const {
+    return downtime_offset_ms_ - std::max(max_earlier_offset_ms_, offset_ms_) > kMaxHealthySkewMs;
+  }
   // For how long the wall clock has shown the step that is not adopted; 0 without one.
   std::int64_t compute_step_age_ms(const ClockReading& reading) const;
   // See ClockStatus::recent_step_ms.
@@ -53,9 +61,10 @@ class ClockFilter {
   };
 
   std::int64_t offset_ms_;
-  // A step up to it only adds the downtime, or takes back a step backward. Beyond it, the monotonic
-  // clock contradicts the wall clock.
-  std::int64_t max_plausible_offset_ms_;
+  // A step up to the first takes back a step backward, and one up to the second only adds the
+  // downtime. Beyond both, the monotonic clock contradicts the wall clock.
+  std::int64_t max_earlier_offset_ms_;
+  std::int64_t downtime_offset_ms_;
   std::optional<PendingStep> pending_step_;
   std::int64_t recent_step_ms_ = 0;
   std::int64_t recent_step_uptime_ms_ = 0;

@@ -164,6 +164,46 @@ TEST_F(ClockTest, SmallStepAtSuccessiveRebootsNeedsConfirmation) {
   EXPECT_THAT(cluster.fetch_status().clock_problems, IsEmpty());
 }
 
+TEST_F(ClockTest, SmallStepAtARebootOfTheMajorityNeedsConfirmation) {
+  const auto rebooted_members = std::span(kMembers).first(2);
+  for (const Duration step : {Duration(40s), Duration(5min)}) {
+    cluster.run_for(2s);
+    set_offset(step);
+    for (const ServerId id : rebooted_members) write_clock_file_of_earlier_boot(id);
+    restart_sequencers(rebooted_members, 90s);
+    cluster.run_for(10s);
+    // The measured time outlasts its source.
+    cluster.cut_power(kMembers[2]);
+    cluster.run_for(40s);
+    expect_epoch_time(0s, 1s);
+    EXPECT_TRUE(is_time_unconfirmed());
+    set_offset(0s);
+    restart_sequencers(std::span(kMembers).last(1));
+    EXPECT_THAT(cluster.fetch_status().clock_problems, IsEmpty());
+  }
+}
+
+TEST_F(ClockTest, SlowCommitsAfterARebootOfTheMajorityNeedNoConfirmation) {
+  const auto rebooted_members = std::span(kMembers).first(2);
+  const auto set_disk_latency = [&](Duration latency) {
+    for (const ServerId id : rebooted_members) {
+      MachineConditions& conditions = cluster.simulator.get_server(id).conditions;
+      conditions.min_disk_latency = conditions.max_disk_latency = latency;
+    }
+  };
+  cluster.run_for(2s);
+  for (const ServerId id : rebooted_members) write_clock_file_of_earlier_boot(id);
+  set_disk_latency(2500ms);
+  for (const ServerId id : rebooted_members) cluster.cut_power(id);
+  cluster.run_for(5min);
+  for (const ServerId id : rebooted_members) ASSERT_TRUE(cluster.start_sequencer(id));
+  cluster.run_for(40s);
+  set_disk_latency(1ms);
+  cluster.run_for(40s);
+  expect_epoch_time(0s);
+  EXPECT_FALSE(is_time_unconfirmed());
+}
+
 TEST_F(ClockTest, SlowCommitsAfterAShortPowerCutNeedNoConfirmation) {
   const auto set_disk_latency = [&](Duration latency) {
     for (const ServerId id : kMembers) {

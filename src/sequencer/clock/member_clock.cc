@@ -30,11 +30,11 @@ MemberClock::MemberClock(const ServerContext& context)
 }
 
 void MemberClock::update_offset(TimestampMs epoch_time, bool is_time_unconfirmed,
-                                const Schema& schema) {
+                                const Schema& schema, std::optional<TimestampMs> measured_time) {
   if (!is_verified_) return;
   const ClockFilter previous = filter_;
   filter_.record_reading({get_uptime_ms(), get_wall_time()}, epoch_time,
-                         compute_max_step_ms(schema));
+                         compute_max_step_ms(schema), measured_time);
   if (std::abs(get_recent_step_ms()) - std::abs(previous.get_recent_step_ms()) >
       kClockToleranceMs) {
     spdlog::warn("the wall clock has stepped by {} ms", get_recent_step_ms());
@@ -53,6 +53,8 @@ void MemberClock::update_offset(TimestampMs epoch_time, bool is_time_unconfirmed
                           (!is_time_unconfirmed && agrees_with_file(epoch_time)))) {
     reference_offset_ms_ = stored_.offset_ms;
   }
+  if (!is_time_unconfirmed && agrees_with_file(epoch_time) && agrees_with_file(get_wall_time()))
+    measured_offset_ms_ = stored_.offset_ms;
   // The file holds no step that only this member has adopted.
   const std::int64_t lead_ms = get_uptime_ms() + filter_.get_offset_ms() - epoch_time;
   const bool differs_from_group =
@@ -96,6 +98,11 @@ TimestampMs MemberClock::get_wall_time() const {
 std::optional<TimestampMs> MemberClock::get_reference_time() const {
   if (!reference_offset_ms_) return std::nullopt;
   return std::clamp(get_uptime_ms() + *reference_offset_ms_, kMinTimestampMs, kMaxTimestampMs);
+}
+
+std::optional<TimestampMs> MemberClock::get_measured_time() const {
+  if (!measured_offset_ms_ || filter_.has_pending_downtime()) return std::nullopt;
+  return std::clamp(get_uptime_ms() + *measured_offset_ms_, kMinTimestampMs, kMaxTimestampMs);
 }
 
 // Marks an unverified offset, so that a restart keeps it without trusting it.

@@ -18,8 +18,10 @@ class MemberClock {
   // Blocks on the disk.
   explicit MemberClock(const ServerContext& context);
 
-  // Call it often, with the values of the last committed epoch.
-  void update_offset(TimestampMs epoch_time, bool is_time_unconfirmed, const Schema& schema);
+  // Call it often, with the values of the last committed epoch, and the latest measured time of
+  // the other members.
+  void update_offset(TimestampMs epoch_time, bool is_time_unconfirmed, const Schema& schema,
+                     std::optional<TimestampMs> measured_time);
   // Call it on joining the group. An unverified clock takes `epoch_time`, and treats the
   // difference to the wall clock as a step. That step may be a downtime only if
   // `is_time_unconfirmed`; otherwise the other members have measured the time.
@@ -32,6 +34,10 @@ class MemberClock {
   // which it agreed with the wall clock, advanced by the uptime since. It was not ahead of the
   // group.
   std::optional<TimestampMs> get_reference_time() const;
+  // The last time on which the wall clock agreed with a confirmed epoch, advanced by the uptime
+  // since. It includes the downtime of other members, but no later step. Absent while this
+  // member may still adopt a downtime of its own.
+  std::optional<TimestampMs> get_measured_time() const;
   std::int64_t get_recent_step_ms() const { return filter_.get_recent_step_ms(); }
   std::int64_t compute_step_age_ms() const {
     return filter_.compute_step_age_ms({get_uptime_ms(), get_wall_time()});
@@ -49,6 +55,7 @@ class MemberClock {
   bool is_verified_ = false;
   format::StoredClockFile stored_;
   std::optional<std::int64_t> reference_offset_ms_;
+  std::optional<std::int64_t> measured_offset_ms_;
   bool is_writing_ = false;
 };
 

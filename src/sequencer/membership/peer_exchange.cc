@@ -4,6 +4,7 @@
 
 #include <algorithm>
 #include <functional>
+#include <ranges>
 #include <set>
 #include <utility>
 
@@ -71,6 +72,10 @@ void PeerExchange::handle_update(ServerId sender, PeerUpdate update) {
     }
   }
   peers_[sender] = std::move(peer);
+  if (const std::optional<TimestampMs>& time = update.measured_time.value) {
+    measured_offsets_ms_[sender] =
+        std::clamp(*time, kMinTimestampMs, kMaxTimestampMs) - now.time_since_epoch() / 1ms;
+  }
   progress_.record_closed_epoch(update.closed_epoch);
   for (StorageReport& report : update.reports) progress_.record_report(std::move(report), now);
 }
@@ -106,13 +111,18 @@ void PeerExchange::send_reports(ReportQueue& queue, const std::set<ServerId>& re
                                 bool is_recovering) {
   queue.send_time = context_.loop.get_time();
   const ServerDescriptor* self = find_server(context_.server_id);
-  const PeerUpdate update{self != nullptr ? self->address : "",
-                          *estimate_clock(context_.server_id),
-                          is_recovering,
-                          history_.get_last_epoch(),
-                          progress_.get_closed_epoch(),
-                          std::exchange(queue.reports, {}),
-                          {ancestry_}};
+  PeerUpdate update{self != nullptr ? self->address : "",
+                    *estimate_clock(context_.server_id),
+                    is_recovering,
+                    history_.get_last_epoch(),
+                    progress_.get_closed_epoch(),
+                    std::exchange(queue.reports, {}),
+                    {ancestry_}};
+  if (const Catalog& catalog = history_.get_catalog();
+      catalog.version != Epoch() && catalog.cluster_version >= kFifthClusterVersion) {
+    update.measured_time.value = clock_.get_measured_time();
+    if (update.measured_time.value && !ancestry_) update.ancestry.value = raft::StartAncestry();
+  }
   for (const ServerId peer : receivers) {
     if (peer != context_.server_id &&
         context_.messenger.get_network().get_queued_bytes(peer) < kMaxQueuedBytes) {
@@ -138,6 +148,12 @@ std::optional<PeerClock> PeerExchange::estimate_clock(ServerId member) const {
     *time = std::clamp(*time, kMinTimestampMs, kMaxTimestampMs - elapsed_ms) + elapsed_ms;
   }
   return clock;
+}
+
+std::optional<TimestampMs> PeerExchange::estimate_measured_time() const {
+  if (measured_offsets_ms_.empty()) return std::nullopt;
+  return std::ranges::max(measured_offsets_ms_ | std::views::values) +
+         context_.loop.get_time().time_since_epoch() / 1ms;
 }
 
 ClockStatus PeerExchange::get_clock_status(ServerId member, TimestampMs epoch_time) const {

@@ -35,7 +35,9 @@ struct PeerUpdate {
   Epoch committed_epoch;
   Epoch closed_epoch;
   std::vector<StorageReport> reports;
-  TrailingField<raft::StartAncestry> ancestry;  // From cluster version 5 on.
+  // From cluster version 5 on. Without predecessors, it only fills the position before the next.
+  TrailingField<raft::StartAncestry> ancestry;
+  TrailingField<TimestampMs> measured_time;  // See MemberClock::get_measured_time.
 };
 
 struct ForwardedStatistics {
@@ -69,6 +71,9 @@ class PeerExchange {
   // Absent unless the clocks of a majority of `voters` are known. If the wall clocks decide, it is
   // also absent while the unknown ones could change the result.
   std::optional<GroupTime> compute_group_time(const std::vector<ServerId>& voters) const;
+  // The latest MemberClock::get_measured_time of the other members, also of those that have stopped
+  // or rebooted since.
+  std::optional<TimestampMs> estimate_measured_time() const;
   // `epoch_time` is the time that a new epoch would have. All zero for a member that is down.
   ClockStatus get_clock_status(ServerId member, TimestampMs epoch_time) const;
   SequencerStatus get_peer_status(ServerId peer) const;
@@ -101,6 +106,8 @@ class PeerExchange {
   ProgressTable& progress_;
   const MemberClock& clock_;
   std::map<ServerId, Peer> peers_;
+  // Each member's last measured time, minus this loop's time at its arrival.
+  std::map<ServerId, std::int64_t> measured_offsets_ms_;
   bool uses_direct_reports_ = false;
   std::optional<raft::StartAncestry> ancestry_;
   ReportQueue leader_queue_;
