@@ -41,7 +41,7 @@ Only the last of each group was built.
 | The log of 16 MiB holds 8 s of a hot hub, less than a window's build | A list above 4 million edges may log 4 bytes per edge. |
 | The first node delete scans a list without a neighbour index | The build creates those Bloom filters too. |
 | A window that does not fit is built again and again | A run that stores nothing pauses for 50 times its duration. |
-| A wait becomes an outage | It ends after 3 minutes, and ignores a server that is silent for a second. A serving gateway withdraws only if most partitions have restarted. |
+| A wait becomes an outage | It ends after 3 minutes, and ignores a server that is silent for a second. A serving gateway never withdraws; the status lists the cold nodes instead ([CRASH-320](../bugs/CRASH-320-rolling-restart-fails-all-gateways.md)). |
 | A `PUT` is too short for the build | A replacement fails and can be repeated, since the old version serves. A new set is stored, since `NOT_FOUND` is worse than a cold hub. |
 
 ### Memory
@@ -102,7 +102,7 @@ With 1.1 times the reserve available, 9 of 7,500 checkouts failed, all in one se
 
 - An aggregate whose filter or expression has a parameter, or reads a property of the hub, is built only by its executions, so it is cold after a restart. So is a distinct count from a parameter such as `$since`.
 - A new set whose build exceeds the `PUT`'s timeout, 10 s by default, starts cold. Such a read still builds on a query's thread.
-- If only some partitions restart with all their replicas, a serving gateway stays ready, and their hubs are cold during the build.
+- If partitions restart with all their replicas, a serving gateway stays ready, and their hubs are cold during the build.
 - One list's tiles are built by one thread, and so is each window.
 - A list that grows through events is found within a second, or 100 times the duration of the search.
 - No run had a full-size partition, a hub of 100 million edges, or several replicas under load.

@@ -6,9 +6,11 @@
 #include "base/text.h"
 #include "cli/commands.h"
 #include "cli/text_table.h"
+#include "gateway/scorer/query_set_checks.h"
 #include "io/input_file.h"
 #include "tools/command_client.h"
 #include "tools/json_document.h"
+#include "tools/load/progress_wait.h"
 
 namespace epochgraph {
 namespace {
@@ -35,8 +37,13 @@ std::string get_target(const QuerySetOptions& options) {
 
 void send_change(const QuerySetOptions& options, std::string_view method, std::string_view body) {
   ApiClient client(options.client);
-  print_json(
-      get_or_throw(send_command(client, {method, get_target(options), body}, kRetryDuration)));
+  for (ProgressWait wait(kDefaultWaitSeconds * 1s);;
+       wait.sleep_until_next_poll("the aggregates of the new queries")) {
+    const Result<std::string> reply =
+        send_command(client, {method, get_target(options), body}, kRetryDuration);
+    if (reply || !find_error_field(reply.get_error(), kBuildingAggregatesErrorField))
+      return print_json(get_or_throw(reply));
+  }
 }
 
 void run_put_command(const QuerySetOptions& options) {

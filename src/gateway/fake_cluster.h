@@ -84,6 +84,11 @@ class FakeCluster {
     return commit_epoch({}, std::move(catalog));
   }
 
+  void commit_metadata(MetadataUpdate update) {
+    commit_epoch();
+    log_.back().metadata.push_back(std::move(update));
+  }
+
   void elect_leader(ServerId member) { hint = {hint.term + 1, member}; }
 
   Simulator simulator{1};

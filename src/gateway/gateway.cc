@@ -227,6 +227,8 @@ void Gateway::fetch_status(absl::AnyInvocable<void(ClusterSummary)> callback,
         ClusterSummary summary = summarize_cluster(components_->follower, get_freshness(), *reports,
                                                    components_->ingester.get_stream_errors(),
                                                    stream_prefix, get_loop().get_time());
+        list_cold_nodes(components_->view, *reports, components_->aggregates.list_cold_servers(),
+                        summary);
         if (components_->problem_reporter) components_->problem_reporter(summary.problems);
         callback(std::move(summary));
       });

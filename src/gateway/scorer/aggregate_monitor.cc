@@ -2,15 +2,17 @@
 
 #include <spdlog/spdlog.h>
 
+#include <algorithm>
 #include <set>
+
+#include "gateway/view/restore_state.h"
 
 namespace epochgraph {
 namespace {
 
+constexpr Duration kProposalInterval = 10ms;  // A command's timeout may be short.
 constexpr Duration kPollInterval = 50ms;
 constexpr Duration kIdleInterval = 200ms;
-// Afterwards, slow answers for the largest hubs are better than none for anybody.
-constexpr Duration kMaxDelay = 180s;
 
 std::set<std::string> collect_texts(const QuerySetTablePtr& table) {
   std::set<std::string> texts;
@@ -50,26 +52,48 @@ const Topology& AggregateMonitor::get_topology() const {
   return view_.get_timeline().get_newest_catalog()->topology;
 }
 
+bool AggregateMonitor::has_new_restored_sets() const {
+  const TimelineView& timeline = view_.get_timeline();
+  return is_enabled() && timeline.get_query_sets() && timeline.get_query_sets() != query_sets_ &&
+         !check_no_restore_is_running(timeline);
+}
+
 void AggregateMonitor::handle_view() {
   const TimelineView& timeline = view_.get_timeline();
   const QuerySetTablePtr& sets = timeline.get_query_sets();
   if (!is_enabled() || (!is_started_ && !sets && proposals_.empty())) {
-    if (timeline.get_closed_epoch() != Epoch()) has_first_reports_ = was_warm_ = true;
+    if (timeline.get_closed_epoch() != Epoch()) has_served_ = true;
     return;
   }
+  handle_catalog();
   const std::optional<format::StoredLoad>& load = timeline.get_newest_catalog()->load;
   const Epoch load_epoch = load && load->is_committed() ? load->commit_epoch : Epoch();
   const bool is_new_load = load_epoch > poll_.get_min_applied_epoch();
   if (is_started_ && sets == query_sets_ && !is_new_load) return;
+  if ((is_started_ && is_new_load) || has_new_restored_sets())
+    load_start_time_ = context_.loop.get_time();
+  is_started_ = true;
   query_sets_ = sets;
-  // At the end of an upgrade every replica reports its first build, although none has restarted
-  // just now. So that delay counts as spent.
-  if (!is_started_ && was_warm_) cold_start_time_ = context_.loop.get_time() - kMaxDelay;
-  if (std::exchange(is_started_, true) && is_new_load) load_start_time_ = context_.loop.get_time();
   const std::set<std::string> texts = collect_texts(sets);
   poll_.set_demand({texts.begin(), texts.end()},
                    std::max(load_epoch, poll_.get_min_applied_epoch()));
   run_polls();
+}
+
+void AggregateMonitor::handle_catalog() {
+  const CatalogPtr& catalog = view_.get_timeline().get_newest_catalog();
+  if (catalog == catalog_) return;
+  const CatalogPtr previous = std::exchange(catalog_, catalog);
+  if (!previous) return;
+  const std::vector<PartitionPlacement>& old_partitions = previous->topology.partitions;
+  for (std::size_t index = 0; index < catalog->topology.partitions.size(); ++index) {
+    for (const ServerId server : catalog->topology.partitions[index].replicas) {
+      if (index >= old_partitions.size() ||
+          std::ranges::count(old_partitions[index].replicas, server) == 0) {
+        poll_.handle_new_replica(server);
+      }
+    }
+  }
 }
 
 void AggregateMonitor::handle_report(ServerId server, AggregateReport& report) {
@@ -93,41 +117,47 @@ void AggregateMonitor::run_polls() {
   std::erase_if(proposals_, [&](Proposal& proposal) {
     proposal.poll.send_requests(get_topology(), epoch);
     const AggregatePoll::Summary summary = proposal.poll.summarize_reports(get_topology());
-    if (!is_complete(summary) && now + kPollInterval < proposal.deadline) return false;
-    callbacks.emplace_back(
-        [callback = std::move(proposal.callback),
-         is_built = !summary.has_unbuilt_replica]() mutable { callback(is_built); });
+    if (!is_complete(summary) && now + kProposalInterval < proposal.deadline) return false;
+    callbacks.emplace_back([callback = std::move(proposal.callback),
+                            is_built = is_complete(summary)]() mutable { callback(is_built); });
     return true;
   });
-  const bool is_idle = is_complete(summary_) && proposals_.empty();
+  const Duration interval = is_complete(summary_) ? kIdleInterval : kPollInterval;
   context_.loop.cancel_timer(timer_);
-  timer_ =
-      context_.loop.start_timer(is_idle ? kIdleInterval : kPollInterval, [this] { run_polls(); });
+  timer_ = context_.loop.start_timer(proposals_.empty() ? interval : kProposalInterval,
+                                     [this] { run_polls(); });
   for (Task& callback : callbacks) callback();
 }
 
+// A partition whose replicas are all silent delays nobody. But while that holds for most, the
+// gateway serves little, and it still waits once they return.
 void AggregateMonitor::update_readiness() {
+  if (has_served_) return;
+  const MonotonicTime now = context_.loop.get_time();
   const std::size_t partition_count = get_topology().partitions.size();
-  const std::size_t max_cold_count = was_warm_ ? partition_count / 2 : 0;
-  if (summary_.cold_partition_count > max_cold_count && !cold_start_time_) {
-    spdlog::info("gateway: /readyz fails until {} partitions have the aggregates of the query sets",
-                 summary_.cold_partition_count);
-    cold_start_time_ = context_.loop.get_time();
+  const bool is_waiting =
+      summary_.cold_partition_count > 0 ||
+      (summary_.has_awaited_server && summary_.warm_partition_count < partition_count);
+  if (!is_waiting) {
+    cold_start_time_.reset();
+    has_served_ = !poll_.has_texts() || 2 * summary_.warm_partition_count > partition_count;
+  } else if (!cold_start_time_) {
+    spdlog::info("gateway: /readyz fails until each partition has the query sets' aggregates");
+    cold_start_time_ = now;
+  } else {
+    has_served_ = now >= *cold_start_time_ + kMaxAggregateDelay;
   }
-  has_first_reports_ |= !summary_.has_awaited_server;
-  was_warm_ |= summary_.warm_partition_count == partition_count || !poll_.has_texts();
-  if (is_complete(summary_)) cold_start_time_.reset();
 }
 
 bool AggregateMonitor::is_delaying_readiness() const {
-  return (!has_first_reports_ && poll_.has_texts()) || is_delaying_load(Epoch()) ||
-         (cold_start_time_ && context_.loop.get_time() < *cold_start_time_ + kMaxDelay);
+  return (!has_served_ && cold_start_time_) || is_delaying_load(Epoch());
 }
 
 bool AggregateMonitor::is_delaying_load(Epoch commit_epoch) const {
-  // The caller may be an earlier listener of the update with the commit.
+  // The caller may be an earlier listener of the update with the commit or the sets.
+  if (has_new_restored_sets()) return true;
   if (commit_epoch > poll_.get_min_applied_epoch()) return poll_.has_texts();
-  return load_start_time_ && context_.loop.get_time() < *load_start_time_ + kMaxDelay;
+  return load_start_time_ && context_.loop.get_time() < *load_start_time_ + kMaxAggregateDelay;
 }
 
 void AggregateMonitor::prepare_query_set(const QuerySet& set, MonotonicTime deadline,
@@ -140,6 +170,8 @@ void AggregateMonitor::prepare_query_set(const QuerySet& set, MonotonicTime dead
   if (texts.empty() || !is_enabled()) return callback(true);
   Proposal& proposal = proposals_.emplace_back(
       Proposal{AggregatePoll(context_, true), deadline, std::move(callback)});
+  // Otherwise, a paused server would fail each repetition of a command with a short timeout.
+  proposal.poll.copy_silence_times(poll_);
   proposal.poll.set_demand({texts.begin(), texts.end()}, poll_.get_min_applied_epoch());
   handle_view();
   run_polls();

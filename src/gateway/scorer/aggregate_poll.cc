@@ -66,10 +66,18 @@ bool AggregatePoll::handle_report(ServerId server, AggregateReport& report, Epoc
   const bool is_built = report.unbuilt_replicas.empty();
   const Duration building_interval =
       std::max(kMinBuildingInterval, kBuildingIntervalPerServer * std::ssize(servers_));
+  std::map<PartitionId, MonotonicTime> state_start_times;
+  for (const ReplicaAggregates& replica : report.unbuilt_replicas) {
+    const bool is_unchanged = std::ranges::count(state.unbuilt_replicas, replica) > 0;
+    state_start_times[replica.partition] =
+        is_unchanged ? state.state_start_times.at(replica.partition) : now;
+  }
   state = {.has_report = true,
            .has_restarted = state.has_restarted && !is_built,
            .unbuilt_replicas = std::move(report.unbuilt_replicas),
-           .next_request_time = now + (is_built ? kBuiltInterval : building_interval)};
+           .next_request_time = now + (is_built ? kBuiltInterval : building_interval),
+           .has_unreported_replica = false,
+           .state_start_times = std::move(state_start_times)};
   // Without texts a server has nothing to build, even after a restart.
   if (texts_.empty()) state.next_request_time = MonotonicTime::max();
   return true;
@@ -81,6 +89,39 @@ void AggregatePoll::handle_connection_loss(ServerId server) {
   const MonotonicTime now = context_.loop.get_time();
   entry->second = {.silence_start_time = now - kSilenceTimeout,
                    .next_request_time = now + kSilentInterval};
+}
+
+void AggregatePoll::handle_new_replica(ServerId server) {
+  const auto entry = servers_.find(server);
+  if (entry == servers_.end()) return;
+  entry->second.has_unreported_replica = true;
+  entry->second.next_request_time = {};
+}
+
+void AggregatePoll::copy_silence_times(const AggregatePoll& other) {
+  for (const auto& [server, state] : other.servers_)
+    servers_[server].silence_start_time = state.silence_start_time;
+}
+
+std::set<ServerId> AggregatePoll::list_cold_servers(const Topology& topology) const {
+  std::set<ServerId> cold_servers;
+  if (texts_.empty()) return cold_servers;
+  const auto is_cold = [&](PartitionId partition, const ServerState& state) {
+    if (state.has_unreported_replica) return true;
+    const auto replica =
+        std::ranges::find(state.unbuilt_replicas, partition, &ReplicaAggregates::partition);
+    return replica != state.unbuilt_replicas.end() &&
+           (replica->state == AggregateBuildState::kCold ||
+            replica->state == AggregateBuildState::kRecovering) &&
+           context_.loop.get_time() < state.state_start_times.at(partition) + kMaxAggregateDelay;
+  };
+  for (PartitionId partition; partition.value < topology.partitions.size(); ++partition) {
+    for (const ServerId server : topology.partitions[partition.value].replicas) {
+      const auto entry = servers_.find(server);
+      if (entry == servers_.end() || is_cold(partition, entry->second)) cold_servers.insert(server);
+    }
+  }
+  return cold_servers;
 }
 
 bool AggregatePoll::is_silent(const ServerState& state) const {

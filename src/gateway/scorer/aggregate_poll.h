@@ -6,6 +6,7 @@
 #include <cstdint>
 #include <map>
 #include <optional>
+#include <set>
 #include <string>
 #include <vector>
 
@@ -13,6 +14,9 @@
 #include "rpc/server_context.h"
 
 namespace epochgraph {
+
+// Bounds each wait. Afterwards, slow answers for the largest hubs are better than none for anybody.
+inline constexpr Duration kMaxAggregateDelay = 180s;
 
 class AggregatePoll {
  public:
@@ -37,8 +41,15 @@ class AggregatePoll {
   // Returns false if `report` is for another poll.
   bool handle_report(ServerId server, AggregateReport& report, Epoch epoch);
   void handle_connection_loss(ServerId server);
+  // The server's last report may not describe that replica, so it is asked anew.
+  void handle_new_replica(ServerId server);
+  // A server that has left a request of `other` unanswered counts as silent since then.
+  void copy_silence_times(const AggregatePoll& other);
 
   Summary summarize_reports(const Topology& topology) const;
+  // Those with a replica that is not known to have had the aggregates since its start, unless it
+  // has been recovering, or building, for kMaxAggregateDelay.
+  std::set<ServerId> list_cold_servers(const Topology& topology) const;
   bool has_texts() const { return !texts_.empty(); }
   Epoch get_min_applied_epoch() const { return min_applied_epoch_; }
 
@@ -49,6 +60,9 @@ class AggregatePoll {
     std::vector<ReplicaAggregates> unbuilt_replicas;
     std::optional<MonotonicTime> silence_start_time;  // Of the first unanswered request.
     MonotonicTime next_request_time;
+    bool has_unreported_replica = true;  // Possibly. Unlike `has_report`, it ignores new texts.
+    // Since when each of `unbuilt_replicas` has had its state.
+    std::map<PartitionId, MonotonicTime> state_start_times;
   };
 
   void send_request(ServerId server, Epoch epoch, bool includes_texts);

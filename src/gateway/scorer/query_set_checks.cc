@@ -95,10 +95,11 @@ void build_aggregates(Gateway& gateway, const std::string& name, const QuerySet&
       set, deadline - commit_duration,
       [is_new, callback = std::move(callback)](bool is_built) mutable {
         if (is_built || is_new) return callback({});
-        callback(make_error(ErrorCode::kDeadlineExceeded,
-                            "the storage nodes are still building the aggregates of the new "
-                            "queries, so the set is unchanged; repeat the request within a minute, "
-                            "or raise its timeout_ms"));
+        callback(Error{ErrorCode::kDeadlineExceeded,
+                       "the storage nodes are still building the aggregates of the new "
+                       "queries, so the set is unchanged; repeat the request within a minute, "
+                       "or raise its timeout_ms",
+                       {{kBuildingAggregatesErrorField, 1}}});
       });
 }
 

@@ -10,6 +10,9 @@
 
 namespace epochgraph {
 
+// A replacement that fails with this field has changed nothing, and can be repeated.
+inline constexpr const char* kBuildingAggregatesErrorField = "building_aggregates";
+
 // Creates or replaces the set `name`, or fails with the error of its first invalid query.
 void put_query_set(Gateway& gateway, std::string name, QuerySet set, const ClientCommand& client,
                    EpochCallback callback);

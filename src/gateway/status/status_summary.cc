@@ -336,6 +336,20 @@ ClusterSummary summarize_cluster(const ClusterFollower& follower, const Freshnes
   return summary;
 }
 
+void list_cold_nodes(const ClusterView& view, const ClusterReports& reports,
+                     const std::set<ServerId>& cold_servers, ClusterSummary& summary) {
+  std::vector<std::string> names;
+  for (const ServerId server : cold_servers) {
+    const auto node =
+        std::ranges::find(summary.nodes, view.get_server_name(server), &NodeSummary::node);
+    if (reports.servers.contains(server) && node != summary.nodes.end() && node->state == "serving")
+      names.push_back(node->node);
+  }
+  if (names.empty()) return;
+  summary.problems.push_back("building the aggregates of the query sets: " +
+                             join_names(std::move(names)));
+}
+
 MetricSamples merge_metrics(const Topology& topology, const ClusterReports& reports,
                             bool is_local_only) {
   MetricSamples samples;

@@ -55,6 +55,8 @@ std::uint64_t GraphRestorer::load_graph(const BackupContents& contents) {
                                        });
 }
 
+void GraphRestorer::wait_for_aggregates() { load_.wait_while_committing(); }
+
 void GraphRestorer::load_through_log(const BackupContents& contents) {
   const std::uint64_t accepted_seq = fetch_position();
   const std::uint64_t record_count = contents.get_record_count();

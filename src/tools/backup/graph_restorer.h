@@ -21,6 +21,9 @@ class GraphRestorer {
   // of the backup. Returns once the upserts of all shards are accepted. Shard 0 also sends the
   // suppressions, and returns the stream's last seq.
   std::uint64_t load_graph(const BackupContents& contents);
+  // Returns once the replicas of the committed bulk load have built the aggregates of the query
+  // sets that were stored since, or the gateway's wait has timed out.
+  void wait_for_aggregates();
 
  private:
   void load_through_log(const BackupContents& contents);

@@ -155,6 +155,7 @@ class Restore {
         completion.last_seq = graph_.load_graph(contents);
         restore_streams();
         restore_source_metadata();
+        if (!list_query_set_names().empty()) graph_.wait_for_aggregates();
         return complete_restore();
       });
       // The steps are refused once a concurrent run with this backup has completed them.
@@ -211,18 +212,22 @@ class Restore {
                 "the cluster's schema was changed during the restore; restore into a new cluster");
   }
 
+  std::vector<std::string> list_query_set_names() const {
+    std::vector<std::string> names;
+    for (const MetadataUpdate& entry : manifest_.extension.source_metadata) {
+      if (entry.key.starts_with(kQuerySetPrefix))
+        names.push_back(entry.key.substr(kQuerySetPrefix.size()));
+    }
+    return names;
+  }
+
   // Returns whether this run is registered, and so may send a cancellation.
   bool begin_restore(bool is_verified) {
     RestoreRequest request{{stream_, manifest_.extension.gaps}, manifest_.schema_json};
     request.record.gaps.push_back({manifest_.epoch, first_epoch_});
     request.is_unverified.value = !is_verified;
-    if (cluster_version_ >= kFifthClusterVersion) {
-      std::vector<std::string>& names = request.query_set_names.value.emplace();
-      for (const MetadataUpdate& entry : manifest_.extension.source_metadata) {
-        if (entry.key.starts_with(kQuerySetPrefix))
-          names.push_back(entry.key.substr(kQuerySetPrefix.size()));
-      }
-    }
+    if (cluster_version_ >= kFifthClusterVersion)
+      request.query_set_names.value = list_query_set_names();
     const Result<std::string> reply = send_command_until_ordered(
         client_, {"PUT", "/v1/restore", encode_to_string(request)}, retry_duration_);
     if (!reply && reply.get_error().code == ErrorCode::kInvalidRequest) {

@@ -76,13 +76,22 @@ void MembershipClient::add_node(const ServerDescriptor& server) {
   fmt::print("Added {}.\n", server.name);
 }
 
-std::string MembershipClient::fetch_drain_problem(const std::string& name) {
+std::string MembershipClient::fetch_problem(std::string_view prefix) {
   const JsonDocument status(send_request({"GET", "/v1/status"}));
   for (const JsonElement problem : get_array(status["problems"])) {
     const std::string_view text = problem.get_string().value();
-    if (text.starts_with(fmt::format("the drain of {} waits", name))) return std::string(text);
+    if (text.starts_with(prefix)) return std::string(text);
   }
   return "";
+}
+
+// The gateway lists a replica for a bounded time.
+void MembershipClient::wait_for_aggregates() {
+  for (bool has_printed = false; !fetch_problem("building the aggregates").empty();
+       std::this_thread::sleep_for(kPollInterval)) {
+    if (!std::exchange(has_printed, true))
+      fmt::print(stderr, "Waiting for the aggregates of the query sets\n");
+  }
 }
 
 void MembershipClient::drain_node(const std::string& name, bool should_wait) {
@@ -104,10 +113,12 @@ void MembershipClient::drain_node(const std::string& name, bool should_wait) {
     }
     if (const auto now = std::chrono::steady_clock::now(); now - problem_time >= 2s) {
       problem_time = now;
-      if (std::exchange(problem, fetch_drain_problem(name)).empty() && !problem.empty())
+      const std::string prefix = fmt::format("the drain of {} waits", name);
+      if (std::exchange(problem, fetch_problem(prefix)).empty() && !problem.empty())
         fmt::print(stderr, "Warning: {}\n", problem);
     }
   }
+  if (should_wait) wait_for_aggregates();
   fmt::print("{} {}.\n", should_wait ? "Drained" : "Draining", name);
 }
 
@@ -116,6 +127,7 @@ void MembershipClient::rebalance_replicas(bool should_wait) {
   while (should_wait && fetch_membership().is_rebalancing) {
     std::this_thread::sleep_for(kPollInterval);
   }
+  if (should_wait) wait_for_aggregates();
   fmt::print("{}.\n", should_wait ? "Rebalanced" : "Rebalancing");
 }
 

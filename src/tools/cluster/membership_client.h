@@ -40,8 +40,10 @@ class MembershipClient {
   void remove_node(const std::string& name);
 
  private:
-  // The problem of the status that says why the drain of `name` waits, or an empty string.
-  std::string fetch_drain_problem(const std::string& name);
+  // The first problem of the status that starts with `prefix`, or an empty string.
+  std::string fetch_problem(std::string_view prefix);
+  // Otherwise, consecutive changes could leave a partition with only cold replicas.
+  void wait_for_aggregates();
   std::string send_request(const ApiRequest& request);
   // Sends `request` with the current version of the nodes, so that no copy of it can run late.
   Result<std::string> send_change(const ApiRequest& request, Duration retry_duration);

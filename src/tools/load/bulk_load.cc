@@ -196,6 +196,12 @@ void BulkLoad::finish_shard() {
   has_sent_totals_ = true;
 }
 
+void BulkLoad::wait_while_committing() {
+  ProgressWait wait(wait_timeout_);
+  for (LoadStatus status; (status = fetch_status()).phase == LoadPhase::kCommitting;)
+    wait.sleep_until_next_poll(describe_remaining_work(status), status.problems);
+}
+
 Epoch BulkLoad::commit_load(const std::vector<StreamPosition>& positions) {
   const std::string request = encode_to_string(LoadCommit{share_.stream, positions});
   ProgressWait wait(wait_timeout_);

@@ -31,6 +31,8 @@ class BulkLoad {
   void mark_urls_as_verified();
   // A server without bulk load has the phase kNone.
   LoadStatus fetch_status(std::size_t thread_index = 0);
+  // A committed load has that phase again while the query sets of a restore are being built.
+  void wait_while_committing();
   // Returns once no load but that of `own_stream` is in progress. Fails if the other load receives
   // nothing for the retry duration, or its build stalls for the wait timeout.
   void wait_for_other_load(std::string_view own_stream);
