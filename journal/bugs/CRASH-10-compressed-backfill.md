@@ -10,8 +10,7 @@ turn.
 **Fix.** The partitions share 2 MiB for each fetch. In the same run, the consuming server now peaked at 369
 MiB.
 
-**Open.** The bound is still a multiple of the compression ratio, since librdkafka decompresses a whole
-response.
+The bound was still a multiple of the compression ratio, until [R23](R23-compressed-fetch.md) was fixed.
 
 **Test.** `ClientPropertiesTest.OneFetchOfEveryPartitionIsSmall`.
 

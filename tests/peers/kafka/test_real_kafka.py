@@ -119,6 +119,25 @@ def test_compression_codecs(kafka, source, topic):
     assert fetch_person_ids(source.client) == [0, 1, 2, 3]
 
 
+def test_fetch_that_exceeds_the_queue_limit_loses_no_transaction(kafka, source, topic):
+    """The client discards the end of each response, also within a transaction."""
+    kafka.create_topic(topic)
+    expected_ids = []
+    for index, codec in enumerate(["gzip", "snappy", "lz4", "zstd"]):
+        producer = {"transactional.id": f"{topic}-{codec}", "compression.type": codec}
+        for number, outcome in enumerate(["commit", "abort", "commit"], 3 * index):
+            person_ids = range(20 * number, 20 * number + 20)
+            records = [{"key": "k" * 200_000, "value": each} for each in make_people(person_ids)]
+            kafka.run_command("begin_transaction", config=producer)
+            kafka.produce_records(topic, records, producer)
+            kafka.run_command(f"{outcome}_transaction", config=producer)
+            expected_ids += person_ids if outcome == "commit" else []
+    source.put_definition(properties={"queued.max.messages.kbytes": "1024"})
+    source.wait_for_offsets([12 * 21])
+    wait_until_fresh(source.client)
+    assert fetch_person_ids(source.client) == expected_ids
+
+
 def test_transactions(kafka, source, topic):
     kafka.create_topic(topic, 2)
     producer = {"transactional.id": topic}

@@ -1,0 +1,46 @@
+"""A Kafka source's memory does not depend on the topic's compression ratio."""
+
+import gzip
+
+import pytest
+
+from harness.kafka_source import Source
+from harness.memory_limits import read_memory_bytes, skip_under_sanitizer
+from harness.scripted_broker import (
+    PartitionLog,
+    ScriptedBroker,
+    compute_crc32c,
+    pack_fields,
+    pack_varint,
+)
+
+GZIP_ATTRIBUTE = 1
+BATCH_COUNT = 800
+PADDING = b" " * (512 << 10)
+
+
+def make_compressed_log(key: bytes, value: bytes) -> PartitionLog:
+    record = bytes(3) + pack_varint(len(key)) + key + pack_varint(len(value)) + value + bytes(1)
+    body = pack_fields("hiqqqhii", GZIP_ATTRIBUTE, 0, 0, 0, -1, 0, 0, 1)
+    body += gzip.compress(pack_varint(len(record)) + record)
+    tail = pack_fields("iibI", len(body) + 9, 0, 2, compute_crc32c(body)) + body
+    return PartitionLog([pack_fields("q", offset) + tail for offset in range(BATCH_COUNT)])
+
+
+@pytest.mark.parametrize(
+    "key, value", [(b"k", b"[]" + PADDING), (PADDING, b"[]")], ids=["value", "key"]
+)
+def test_fetch_is_decompressed_only_up_to_the_queue_limit(
+    start_cluster, key: bytes, value: bytes
+) -> None:
+    """One fetch of 0.5 MiB holds 400 MiB."""
+    cluster = start_cluster(partitions=1, replicas=1, storage_nodes=1, sequencers=1, gateways=1)
+    pid = cluster.get_nodes("gateway")[0]["pid"]
+    skip_under_sanitizer(pid)
+    start_bytes = read_memory_bytes(pid, "VmHWM")
+    with ScriptedBroker("orders") as broker:
+        broker.partitions.append(make_compressed_log(key, value))
+        source = Source(cluster.create_client(), "orders", broker.brokers)
+        source.put_definition(properties={"queued.max.messages.kbytes": "8192"})
+        source.wait_for_offsets([BATCH_COUNT])
+    assert read_memory_bytes(pid, "VmHWM") - start_bytes < 200 << 20
