@@ -311,6 +311,7 @@ One entry for each bug: who found it, its cause, the fix and its test. The READM
 - [LOSS-101: a topic's timestamps were cut to milliseconds before they became ids](bugs/LOSS-101-topic-timestamp-ids.md)
 - [LOSS-110: Debezium's placeholder in a flattened record overwrote a stored value](bugs/LOSS-110-placeholder-in-flattened-record.md)
 - [LOSS-111: a start at explicit offsets passed an expired tombstone](bugs/LOSS-111-expired-tombstone-after-start-offsets.md)
+- [LOSS-324: a source of 0.3.0 without a saved position passed an expired tombstone](bugs/LOSS-324-undated-start-of-the-last-release.md)
 - [WRONG-1: a deposed Kafka leader made stale data look fresh](bugs/WRONG-1-deposed-kafka-leader.md)
 - [WRONG-2: a gateway whose clocks stood still served old data as fresh](bugs/WRONG-2-frozen-gateway.md)
 - [WRONG-3: deleted nodes returned after a halt or an added partition](bugs/WRONG-3-node-deletes-after-halt.md)
@@ -445,6 +446,8 @@ One entry for each bug: who found it, its cause, the fix and its test. The READM
 - [WRONG-163: a summed file of 0.3.0 added again after a compressed repeat](bugs/WRONG-163-sum-after-a-compressed-repeat.md)
 - [WRONG-261: a second delete after an upgrade shortened a suppression](bugs/WRONG-261-second-delete-after-an-upgrade.md)
 - [WRONG-271: a key column of nulls became text after the upgrade](bugs/WRONG-271-key-column-of-nulls.md)
+- [WRONG-325: the copy of an export stored edges of 0.3.0 twice after a key property was dropped](bugs/WRONG-325-dropped-key-property-in-a-copy.md)
+- [WRONG-360: a Bolt session's epoch decreased one second after a partition's replicas stopped](bugs/WRONG-360-rollback-just-after-replicas-stop.md)
 - [CRASH-1: node deletes aborted every server, and again at each restart](bugs/CRASH-1-node-deletes-exhaust-memory.md)
 - [CRASH-2: deleting a hub while memory was short aborted all replicas](bugs/CRASH-2-hub-delete-exhausts-memory.md)
 - [CRASH-3: a schema change that added indexes aborted every server](bugs/CRASH-3-new-index-exhausts-memory.md)
@@ -771,6 +774,7 @@ One entry for each bug: who found it, its cause, the fix and its test. The READM
 - [R17: the largest hub's partition throttles ingestion at three sites (open)](bugs/R17-largest-hub-throttles-ingestion.md)
 - [R19: a paused partition stops acknowledgements and ages default reads (open)](bugs/R19-paused-partition-ages-default-reads.md)
 - [R20: a returned site was ready before its replicas](bugs/R20-returned-site-is-ready-too-early.md)
+- [R23: one fetch of a highly compressed topic exhausts a gateway's memory](bugs/R23-compressed-fetch.md)
 - [R24: a regular expression keeps a thread for up to a minute after its timeout](bugs/R24-match-outlasts-its-timeout.md)
 - [R26: a trimmed log stranded a committed bulk load](bugs/R26-load-stranded-by-a-trimmed-log.md)
 - [R27: whoever has a backup can test whether a suppressed id existed](bugs/R27-suppressed-ids-can-be-tested.md)

@@ -13,4 +13,4 @@ A partition without a majority waits for neither.
 
 **Cost.** A server that does not return with the others is rebuilt one delay later. A leader that is elected during the return does not know of the outage.
 
-**Tests.** `EndOfAWideOutageRestartsTheDelay`, `RebuildsAServerThatStaysDownAfterAWideOutage` and `ReturningSpareWaitsForTheRestOfItsSite` in `self_repair_test.cc` fail without the fix.
+**Tests.** `EndOfAWideOutageRestartsTheDelay` and `RebuildsAServerThatStaysDownAfterAWideOutage` in `self_repair_test.cc` fail without the fix. `ReturningSpareWaitsForTheRestOfItsSite` was not run without it.
