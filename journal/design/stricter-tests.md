@@ -3,10 +3,10 @@
 | Record | Weakness | Change | Seen to fail |
 | --- | --- | --- | --- |
 | R50 | Most expected failures accepted any assertion, and three any exception, so a broken set-up passed. | All use `expect_bug`, which accepts only `BugIsPresent`. `require_fix` raises it for the one condition that the bug breaks. Only the two that depend on a race are not strict. | With a client whose calls fail, nine sampled cases were expected failures before, and all fail now. |
-| R35 | ThreadSanitizer skipped the model test of the threaded replay. | It runs `ReadsEqualReferenceGraphAfterShardedReplays`. The other excluded unit tests have one thread, and the excluded cluster tests measure memory. | |
-| R36 | Two runs of a query could each read 1.5 times as much as a scan. | Only one may exceed the scan, and the three runs together may not exceed three scans. | |
-| R37 | The site histories skipped without `/dev/net/tun`, also in CI. | They fail there, like the others. | |
-| R51 | The test of moved Bolt connections waited for 240 s in every build. | It waits for 60 s without a sanitizer. | |
+| R35 | ThreadSanitizer skipped the model test of the threaded replay. | It runs `ReadsEqualReferenceGraphAfterShardedReplays`. The other excluded unit tests have one thread, and the excluded cluster tests measure memory. | A planted race between the shards is reported. |
+| R36 | Two runs of a query could each read 1.5 times as much as a scan. | Only one may exceed the scan, and the three runs together may not exceed three scans. | No defect was planted. |
+| R37 | The site histories skipped without `/dev/net/tun`, also in CI. | They fail there, like the others. | No defect was planted. |
+| R51 | The test of moved Bolt connections waited for 240 s in every build. | It waits for 60 s without a sanitizer. The scorers' test still repeats a checkout that timed out, since CI runs it on a saturated machine. | No defect was planted. |
 
 ## Disk space
 
