@@ -44,6 +44,14 @@ A model tester of Bolt sessions found two faults in the first form of this fix, 
 
 **Tests.** `tests/clients/test_bolt_sessions.py`, `test_bolt_cut_links.py` and `UncommittedEpochTest`.
 
+## A broken connection that the gateway has not noticed
+
+A transaction that has read an unclosed epoch now also announces it after staying open for 500 ms. A driver needs 5 s to give up a silent connection, and waits about 1 s before it retries a managed transaction, so both follow that epoch.
+
+**Cost.** In a stall, such a long transaction moves default Bolt reads as a rollback does, even if it commits. Each transaction at an unclosed epoch starts a timer.
+
+**Test.** `test_next_transaction_follows_the_epoch_of_one_that_stays_open`. The expected failure of this case is no longer strict, because a slow client now passes it.
+
 ## What no gateway can fix
 
 A driver takes no state from an uncommitted transaction, and names no session. So the next transaction of a session, T, sends the same bytes as the first one of a new session, N.
@@ -52,7 +60,7 @@ A driver takes no state from an uncommitted transaction, and names no session. S
 | --- | --- |
 | T reaches a gateway G that is cut off | In history A, all hosts that G cannot reach, with most sequencers, lose power at time t. G must answer N with its last closed epoch E. In history B, they are only cut off at t. To them G is down, so they must close later epochs and answer with one, which a session reads and rolls back. G receives the same input in both, so it answers T with E. A lease only moves the error: either G refuses in A, or the others stop when G is down. |
 | A partition's running replicas cannot apply the unclosed epoch, as when they wait for memory | N must read that partition at the closed epoch, and T must not. The gateway answers both, once the partition has lagged for 1 s. |
-| The client has lost its connection, and the first gateway has not noticed | The cluster sees an open transaction and N. It would have to bind every transaction to the epoch of each open one, so that one bounded client moves all default reads in every stall, also past a partition that has just begun to lag. That rule is possible, and was not built because of this cost. |
+| The client has lost its connection, the first gateway has not noticed, and T follows within 500 ms or only the bookmark was lost | The cluster sees an open or a committed transaction, and N. It would have to bind every transaction to the epoch of each such one, so that one bounded client moves all default reads in every stall, also past a partition that has just begun to lag. That rule is possible, and was not built because of this cost. |
 
 Refusing transactions on a gateway without a leader, as the record suggests, is the first horn: it ends all Bolt queries while most sequencers are down.
 Refusing only while another gateway is ready keeps those, but covers only a gateway that reaches gateways and no sequencer, and only from 2.5 s on, since readiness outlasts a leader by 2 s.

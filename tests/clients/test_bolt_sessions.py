@@ -7,6 +7,7 @@ from typing import Callable
 import pytest
 
 from clients.test_bolt import DIRECTORY
+from clients.test_bolt_protocol import BEGIN, PULL, RUN, SUCCESS, BoltConnection
 from harness.client import wait_until
 from harness.cluster import Cluster
 
@@ -75,6 +76,28 @@ def test_next_transaction_follows_the_epoch_of_a_crashed_gateway(
         list_urls(cluster), str(pid), '{"max_staleness_ms": 0}'
     )
     assert next_epoch >= first_epoch > cluster.create_client(1).post_query("RETURN 1").body["epoch"]
+
+
+def test_next_transaction_follows_the_epoch_of_one_that_stays_open(
+    start_cluster: Callable[..., Cluster]
+) -> None:
+    """The first connection stands for one that only its client knows to be broken."""
+    cluster = start_stalled_cluster(start_cluster, down_count=2)
+
+    def read_epoch(connection: BoltConnection, metadata: dict) -> int:
+        query = "RETURN 'epoch=' + toString(epochgraph.epoch())"
+        assert connection.send_request(BEGIN, {"tx_metadata": metadata})[1] == SUCCESS
+        assert connection.send_request(RUN, query, {}, {})[1] == SUCCESS
+        return int(connection.send_request(PULL, {"n": -1}).split(b"epoch=")[1])
+
+    def read_next_epoch() -> int:
+        with BoltConnection(cluster, gateway_index=1) as connection:
+            return read_epoch(connection, {})
+
+    with BoltConnection(cluster) as first_connection:
+        first_epoch = read_epoch(first_connection, {"max_staleness_ms": 0})
+        assert first_epoch > cluster.create_client().post_query("RETURN 1").body["epoch"]
+        wait_until(lambda: read_next_epoch() >= first_epoch, "epoch of the open transaction")
 
 
 def test_transactions_continue_without_most_sequencers(

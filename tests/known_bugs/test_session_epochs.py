@@ -76,7 +76,8 @@ def test_transaction_after_a_rollback_with_lagging_replicas(tmp_path: Path) -> N
         raise BugIsPresent(f"epoch {next_epoch} was read after epoch {first_epoch}")
 
 
-@expect_bug("WRONG-10")
+# A second transaction that starts over 500 ms after the first is correct.
+@expect_bug("WRONG-10", is_race=True)
 def test_transaction_after_one_that_its_gateway_still_holds_open(start_cluster: Callable) -> None:
     cluster = start_stalled_cluster(start_cluster, down_count=2)
     first_epoch, next_epoch = read_session_epochs(

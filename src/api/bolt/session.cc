@@ -11,6 +11,8 @@ constexpr std::size_t kHandshakeBytes = 20;
 constexpr std::size_t kSmallMessageBytes = 64 << 10;
 // An open result keeps its plan, whose size is estimated from that of the query's text.
 constexpr std::size_t kPlanBytesPerQueryByte = 64;
+// Below the 0.8 to 1.2 s after which a driver retries a transaction whose connection has failed.
+constexpr Duration kMaxUnannouncedDuration = 500ms;
 constexpr ErrorCode kInvalid = ErrorCode::kInvalidRequest;
 
 const Value& get_field(const Message& message, std::size_t index, ValueType type) {
@@ -278,6 +280,17 @@ void Session::abandon_transaction() {
   if (uncommitted_epoch_) services_.frontend.announce_uncommitted_epoch(*uncommitted_epoch_, [] {});
 }
 
+void Session::set_uncommitted_epoch(Epoch epoch) {
+  uncommitted_epoch_ = epoch;
+  EventLoop& loop = services_.frontend.get_loop();
+  loop.cancel_timer(announcement_timer_);
+  announcement_timer_ = loop.start_timer(kMaxUnannouncedDuration, [weak_self = weak_from_this()] {
+    const std::shared_ptr<Session> self = weak_self.lock();
+    if (self && self->uncommitted_epoch_)
+      self->services_.frontend.announce_uncommitted_epoch(*self->uncommitted_epoch_, [] {});
+  });
+}
+
 void Session::run_query(const Message& message) {
   get_or_throw(authorize_read());
   if (!transaction_ || !transaction_->is_explicit) {
@@ -323,7 +336,7 @@ void Session::handle_query_response(Result<QueryResponse> response) {
   // The first query fixes the transaction's epoch.
   TransactionOptions& options = transaction_->options;
   if (!result.label.is_closed && result.label.epoch > options.bookmark_epoch)
-    uncommitted_epoch_ = result.label.epoch;
+    set_uncommitted_epoch(result.label.epoch);
   options.bookmark_epoch = std::max(options.bookmark_epoch, result.label.epoch);
   options.query = {
       .timeout = options.query.timeout,

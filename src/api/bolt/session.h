@@ -130,6 +130,8 @@ class Session : public std::enable_shared_from_this<Session> {
   void roll_back_transaction();
   // The same for a client that awaits no reply.
   void abandon_transaction();
+  // Also announces `epoch` if the transaction stays open, since its connection may be broken.
+  void set_uncommitted_epoch(Epoch epoch);
 
   Status authorize_read() const;
   void handle_query_response(Result<QueryResponse> response);
@@ -159,6 +161,7 @@ class Session : public std::enable_shared_from_this<Session> {
   std::optional<Transaction> transaction_;
   // The unclosed epoch that the last transaction has read, until a bookmark or a rollback.
   std::optional<Epoch> uncommitted_epoch_;
+  TimerId announcement_timer_;
   std::optional<Fetch> fetch_;
 };
 
