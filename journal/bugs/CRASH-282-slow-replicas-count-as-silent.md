@@ -7,4 +7,8 @@ A driver keeps only its first message of each code, so the partition of those qu
 
 **Cause.** `ReadDispatcher::check_partition` fails a read once all replicas have been silent for `max_silence`. That serves a [stopped partition](../design/stopped-partitions.md), but cannot tell it from a starved one. How many of these queries would have been answered in time was not measured.
 
-**Status.** Open. No fix was tried, and no test shows it.
+**Status.** Open, and no fix was tried. It concerns only queries with `max_staleness_ms`. After 66 ms of silence, a gateway has no evidence that separates a starved replica from a paused one:
+the sequencers report a stall after 250 ms. So waiting longer for the one means waiting longer for the other, and the replies behind that query wait too.
+With half of the timeout, the [p99 during a pause](../design/hedging.md) missed its target of 50 ms. Failing early only when another reply waits on the connection might serve both.
+
+**Test.** `tests/known_bugs/test_slow_partition.py` pauses the only replica for half of the timeout.
