@@ -588,6 +588,8 @@ One entry for each bug: who found it, its cause, the fix and its test. The READM
 - [CRASH-303: the throughput of expensive queries collapsed under overload](bugs/CRASH-303-expensive-queries-collapse.md)
 - [CRASH-311: no aggregate is built while closing is stalled](bugs/CRASH-311-no-aggregate-builds-in-a-stall.md)
 - [CRASH-314: a background update fails a check and discards a sliding window](bugs/CRASH-314-background-update-subtracts-an-absent-edge.md)
+- [CRASH-320: a rolling restart makes every gateway fail `/readyz` at once](bugs/CRASH-320-rolling-restart-fails-all-gateways.md)
+- [CRASH-365: a move swaps in a replica that has not built its aggregates](bugs/CRASH-365-moved-replica-is-cold.md)
 - [SEC-1: input after a TLS `close_notify` was buffered without a limit](bugs/SEC-1-input-after-close-notify.md)
 - [SEC-2: request headers alone made a gateway allocate gigabytes](bugs/SEC-2-declared-body-size.md)
 - [SEC-3: clients without a token blocked other clients](bugs/SEC-3-clients-without-a-token.md)
@@ -759,6 +761,8 @@ One entry for each bug: who found it, its cause, the fix and its test. The READM
 - [PROMISE-180: repeating a command of 0.3.0 did not record it](bugs/PROMISE-180-repeat-leaves-no-record.md)
 - [PROMISE-181: the guard of stored queries missed computed keys](bugs/PROMISE-181-guard-misses-computed-keys.md)
 - [PROMISE-301: a longer route withdrew a gateway until it restarted](bugs/PROMISE-301-longer-route-withdraws-a-gateway.md)
+- [PROMISE-321: `restore` and `/readyz` do not wait for the aggregates of the backup's query sets](bugs/PROMISE-321-restore-ends-before-the-aggregates.md)
+- [PROMISE-366: a `PUT` with a short timeout replaces a set although nothing is built](bugs/PROMISE-366-short-put-stores-an-unbuilt-set.md)
 - [PROMISE-380: workers polled under their own load, and checkouts were slower than in 0.3.0](bugs/PROMISE-380-polling-under-the-own-load.md)
 - [R1: `backup recover` accepted a majority of old disks](bugs/R1-recovery-from-old-disks.md)
 - [R2: a small step of most clocks removed edges early](bugs/R2-small-clock-step-removes-edges.md)
