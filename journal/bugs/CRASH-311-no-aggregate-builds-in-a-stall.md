@@ -10,6 +10,7 @@
 The report suggested moving them too, but a sliding window goes back by at most 8,192 changes, so the default reads of a busy hub would have lost theirs.
 
 **What remains,** by reading: a list's log of changes starts with its first build. If the partition has changed since the closed epoch, default reads scan until closing resumes, as in 0.3.0.
+Such a replica reports `kAheadOfClosedEpoch`: nobody waits for it, but gateways prefer the others. If a stall outlasts `retention_ms`, the horizon may pass the aggregates when it ends, and they are built again.
 
 **Cost.** None.
 

@@ -48,12 +48,13 @@ Only the last of each group was built.
 
 | Available memory, in reserves | Before | Now |
 | --- | --- | --- |
-| 5/4 | All caches stop growing | Those of short lists do |
-| 9/8 | All are discarded | The tasks of queries outside the sets end |
+| 5/4 | All caches stop growing | Those outside the sets do, and so does a build beyond half of the graph's size |
+| 9/8 | All are discarded | Those outside the sets are, and their tasks end |
 | 1 | Upserts are throttled | The same |
-| 7/8 | | The caches of long lists stop growing |
+| 7/8 | | The caches of the sets stop growing |
 | 3/4, or an epoch waits for memory below 9/8 | | All are discarded |
 
+An entry belongs to the sets while it has a `CacheClaim`, which each run of a set's task renews ([CRASH-310](../bugs/CRASH-310-aggregates-that-do-not-fit.md), [CRASH-312](../bugs/CRASH-312-other-queries-stop-upserts.md)).
 The memory budget lists them as the consumer `aggregates`.
 
 ### Erasure

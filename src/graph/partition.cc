@@ -100,7 +100,9 @@ bool Partition::has_maintenance_work(const MaintenanceLimits& limits) const {
          components_->sweeper.has_work(limits) || components_->compactor.has_work() ||
          components_->schema_purger.has_work(limits) || store.has_expired_index_entries() ||
          (limits.discards_caches() &&
-          (store.partials.get_byte_count() > 0 || store.sliding_windows.has_windows()));
+          (store.partials.get_byte_count() > 0 || store.sliding_windows.has_windows())) ||
+         (limits.spare_bytes == 0 && (store.partials.get_unclaimed_byte_count() > 0 ||
+                                      store.sliding_windows.has_unclaimed_windows()));
 }
 
 void Partition::run_maintenance_step(WorkBudget budget, const MaintenanceLimits& limits) {
@@ -111,8 +113,10 @@ void Partition::run_maintenance_step(WorkBudget budget, const MaintenanceLimits&
   store.erase_expired_index_entries(budget);
   if (limits.discards_caches()) {
     store.sliding_windows.clear();
-    store.partials.discard_lists(store, budget);
+  } else if (limits.spare_bytes == 0) {
+    store.sliding_windows.discard_unclaimed_windows();
   }
+  if (limits.spare_bytes == 0) store.partials.discard_lists(store, limits.keeps_caches, budget);
   if (budget > 0 && builder.has_work(limits)) builder.run_step(budget, limits);
   if (budget > 0 && compactor.has_work()) compactor.run_step(budget);
   if (budget > 0 && schema_purger.has_work(limits)) schema_purger.run_step(budget, limits);
@@ -195,9 +199,9 @@ std::uint64_t Partition::estimate_checkpoint_bytes() const {
   return get_graph_used_bytes() - components_->store.arena.get_derived_bytes();
 }
 
-void Partition::limit_cache_growth(std::uint64_t byte_count, std::uint64_t long_list_byte_count) {
-  components_->store.partials.limit_growth(byte_count, long_list_byte_count);
-  components_->store.sliding_windows.limit_growth(byte_count, long_list_byte_count);
+void Partition::limit_cache_growth(std::uint64_t byte_count, std::uint64_t query_set_byte_count) {
+  components_->store.partials.limit_growth(byte_count, query_set_byte_count);
+  components_->store.sliding_windows.limit_growth(byte_count, query_set_byte_count);
 }
 
 std::uint64_t Partition::get_cache_bytes() const {

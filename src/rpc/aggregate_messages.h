@@ -31,6 +31,9 @@ enum class AggregateBuildState : std::uint8_t {
   kBuilding,
   kCold,  // Building, and it has never had those of the stored query sets.
   kRecovering,
+  kOversized,  // Only for a proposal: some of its aggregates do not fit in memory.
+  // Built during a stall of closing, so that reads at the closed epoch may have to scan.
+  kAheadOfClosedEpoch,
 };
 
 struct ReplicaAggregates {

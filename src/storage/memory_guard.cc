@@ -51,7 +51,7 @@ MaintenanceLimits MemoryGuard::get_maintenance_limits(std::size_t replica_count)
       .max_purge_duration_ms = max_purge_duration_ms_,
       .cache_bytes = budget_.get_spare_bytes(MemoryPriority::kCache) / share_count,
       // Upserts stop first, but no epoch that the sequencers have admitted waits for a cache.
-      .long_list_cache_bytes =
+      .query_set_cache_bytes =
           is_epoch_waiting_
               ? 0
               : budget_.get_spare_bytes(MemoryPriority::kColocatedEpoch) / share_count,

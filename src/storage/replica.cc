@@ -40,7 +40,7 @@ void Replica::publish_partition_state() {
 }
 
 void Replica::publish_maintenance_needs(const MaintenanceLimits& limits) {
-  partition_->limit_cache_growth(limits.cache_bytes, limits.long_list_cache_bytes);
+  partition_->limit_cache_growth(limits.cache_bytes, limits.query_set_cache_bytes);
   needs_maintenance_.store(partition_->has_maintenance_work(limits), std::memory_order_relaxed);
   needs_region_.store(partition_->needs_region(), std::memory_order_relaxed);
 }

@@ -27,6 +27,11 @@ bool is_complete(const AggregatePoll::Summary& summary) {
   return !summary.has_awaited_server && !summary.has_unbuilt_replica;
 }
 
+AggregateBuildState get_build_state(const AggregatePoll::Summary& summary) {
+  if (summary.has_oversized_replica) return AggregateBuildState::kOversized;
+  return is_complete(summary) ? AggregateBuildState::kBuilt : AggregateBuildState::kBuilding;
+}
+
 }  // namespace
 
 AggregateMonitor::AggregateMonitor(const ServerContext& context, ClusterView& view,
@@ -119,7 +124,7 @@ void AggregateMonitor::run_polls() {
     const AggregatePoll::Summary summary = proposal.poll.summarize_reports(get_topology());
     if (!is_complete(summary) && now + kProposalInterval < proposal.deadline) return false;
     callbacks.emplace_back([callback = std::move(proposal.callback),
-                            is_built = is_complete(summary)]() mutable { callback(is_built); });
+                            state = get_build_state(summary)]() mutable { callback(state); });
     return true;
   });
   const Duration interval = is_complete(summary_) ? kIdleInterval : kPollInterval;
@@ -161,13 +166,13 @@ bool AggregateMonitor::is_delaying_load(Epoch commit_epoch) const {
 }
 
 void AggregateMonitor::prepare_query_set(const QuerySet& set, MonotonicTime deadline,
-                                         absl::AnyInvocable<void(bool)> callback) {
+                                         absl::AnyInvocable<void(AggregateBuildState)> callback) {
   const std::set<std::string> stored_texts = collect_texts(view_.get_timeline().get_query_sets());
   std::set<std::string> texts;
   for (const SavedQuery& query : set.queries) {
     if (!stored_texts.contains(query.text)) texts.insert(query.text);
   }
-  if (texts.empty() || !is_enabled()) return callback(true);
+  if (texts.empty() || !is_enabled()) return callback(AggregateBuildState::kBuilt);
   Proposal& proposal = proposals_.emplace_back(
       Proposal{AggregatePoll(context_, true), deadline, std::move(callback)});
   // Otherwise, a paused server would fail each repetition of a command with a short timeout.

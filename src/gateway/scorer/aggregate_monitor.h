@@ -29,16 +29,17 @@ class AggregateMonitor {
   bool is_delaying_load(Epoch commit_epoch) const;
   // See AggregatePoll. It includes the servers that are down.
   std::set<ServerId> list_cold_servers() const { return poll_.list_cold_servers(get_topology()); }
-  // Builds the aggregates of those queries of `set` that no stored set has. `callback` gets false
-  // if a replica is building or has not reported at `deadline`; the builds then last a minute more.
+  // Builds the aggregates of those queries of `set` that no stored set has. `callback` gets
+  // kBuilding if a replica is building or has not reported at `deadline`; the builds then last a
+  // minute more. It gets kOversized if a replica lacks the memory, and otherwise kBuilt.
   void prepare_query_set(const QuerySet& set, MonotonicTime deadline,
-                         absl::AnyInvocable<void(bool)> callback);
+                         absl::AnyInvocable<void(AggregateBuildState)> callback);
 
  private:
   struct Proposal {
     AggregatePoll poll;
     MonotonicTime deadline;
-    absl::AnyInvocable<void(bool)> callback;
+    absl::AnyInvocable<void(AggregateBuildState)> callback;
   };
 
   bool is_enabled() const;

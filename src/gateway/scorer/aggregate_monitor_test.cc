@@ -56,9 +56,9 @@ class AggregateMonitorTest : public testing::Test {
 
   bool prepare_query_set(Duration timeout) {
     std::optional<bool> result;
-    gateway->get_aggregate_monitor().prepare_query_set({{{.text = "RETURN 2"}}},
-                                                       gateway->get_loop().get_time() + timeout,
-                                                       [&](bool is_built) { result = is_built; });
+    gateway->get_aggregate_monitor().prepare_query_set(
+        {{{.text = "RETURN 2"}}}, gateway->get_loop().get_time() + timeout,
+        [&](AggregateBuildState state) { result = state == kBuilt; });
     cluster.run_for(timeout);
     return result.value();
   }
@@ -127,6 +127,19 @@ TEST_F(AggregateMonitorTest, ProposalWithoutReportsIsNotBuilt) {
   EXPECT_FALSE(prepare_query_set(50ms));
   report_delay = {};
   EXPECT_TRUE(prepare_query_set(50ms));
+}
+
+TEST_F(AggregateMonitorTest, ProposalThatOneReplicaCannotStoreIsNotBuilt) {
+  start_gateway_with_set();
+  states[kServers[1]] = kOversized;
+  EXPECT_FALSE(prepare_query_set(50ms));
+}
+
+TEST_F(AggregateMonitorTest, NobodyWaitsForAReplicaThatWasBuiltDuringAStall) {
+  set_states(kAheadOfClosedEpoch);
+  start_gateway_with_set();
+  EXPECT_TRUE(is_ready());
+  EXPECT_THAT(fetch_problems(), IsEmpty());
 }
 
 TEST_F(AggregateMonitorTest, ShortProposalIgnoresAServerThatIsAlreadySilent) {

@@ -150,6 +150,14 @@ auto AggregatePoll::summarize_reports(const Topology& topology) const -> Summary
         has_warm_replica |= report.has_report || !report.has_restarted;
         continue;
       }
+      // No wait helps in these two states, but the other replicas are preferred.
+      const bool is_oversized = replica->state == AggregateBuildState::kOversized;
+      if (is_oversized || replica->state == AggregateBuildState::kAheadOfClosedEpoch) {
+        has_warm_replica = true;
+        summary.has_oversized_replica |= is_oversized;
+        summary.cold_replicas.emplace_back(partition, server);
+        continue;
+      }
       const bool is_recovering = replica->state == AggregateBuildState::kRecovering;
       has_warm_replica |= replica->state == AggregateBuildState::kBuilding;
       has_recovering_replica |= is_recovering;

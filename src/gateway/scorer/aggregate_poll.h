@@ -24,6 +24,7 @@ class AggregatePoll {
     bool has_awaited_server = false;  // It has neither reported nor timed out.
     // Some replica is building, or a partition has only recovering ones.
     bool has_unbuilt_replica = false;
+    bool has_oversized_replica = false;
     // Those whose replicas have all restarted, and are cold, recovering or silent.
     std::size_t cold_partition_count = 0;
     std::size_t warm_partition_count = 0;

@@ -93,8 +93,15 @@ void build_aggregates(Gateway& gateway, const std::string& name, const QuerySet&
   const bool is_new = !find_query_set(gateway.get_timeline().get_query_sets(), name);
   gateway.get_aggregate_monitor().prepare_query_set(
       set, deadline - commit_duration,
-      [is_new, callback = std::move(callback)](bool is_built) mutable {
-        if (is_built || is_new) return callback({});
+      [is_new, callback = std::move(callback)](AggregateBuildState state) mutable {
+        if (state == AggregateBuildState::kBuilt || is_new) return callback({});
+        if (state == AggregateBuildState::kOversized) {
+          return callback(
+              make_error(ErrorCode::kLimitExceeded,
+                         "the aggregates of the new queries do not fit in a storage "
+                         "node's memory beside those of the stored sets, so the set is "
+                         "unchanged; add memory, or remove the replaced queries first"));
+        }
         callback(Error{ErrorCode::kDeadlineExceeded,
                        "the storage nodes are still building the aggregates of the new "
                        "queries, so the set is unchanged; repeat the request within a minute, "

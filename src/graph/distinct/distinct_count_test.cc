@@ -482,6 +482,55 @@ TEST_F(DistinctCountTest, WindowsFollowTheMemoryBudget) {
   EXPECT_EQ(get_owner().get_statistics().sliding_window_bytes, 0U);
 }
 
+TEST_F(DistinctCountTest, WindowsOfQuerySetsExceedTheShareAndTheCountOfOtherWindows) {
+  create_hub(20'000);
+  std::vector<Feature> features;
+  for (int bound = 0; bound < 40; ++bound)
+    features.push_back(
+        {.filters = {{kAmount, {Scalar::make_float(bound), {}}}}, .property = kAmount});
+  // These fill the share, and leave abandoned windows.
+  for (const Feature& feature : std::span(features).first(20)) {
+    for (int count = 0; count < 2; ++count) run_read(feature, epoch_);
+  }
+  for (const Feature& feature : features) {
+    const BackgroundBuild build = make_read(get_owner(), epoch_, feature).run_build({});
+    EXPECT_TRUE(build.is_stored);
+    EXPECT_FALSE(build.lacks_memory);
+  }
+  for (const Feature& feature : features) EXPECT_LT(run_read(feature, epoch_).work, 2000);
+  const Feature other{.filters = {is_declined_}};
+  for (int count = 0; count < 2; ++count) run_read(other, epoch_);
+  EXPECT_LT(run_read(other, epoch_).work, 2000);
+}
+
+TEST_F(DistinctCountTest, OnlyWindowsOfQuerySetsUseTheReserve) {
+  create_hub(20'000);
+  const Feature stored{.property = kAmount};
+  const Feature other{.filters = {is_declined_}};
+  const auto read_repeatedly = [&](const Feature& feature) {
+    for (int count = 0; count < 2; ++count) run_read(feature, epoch_);
+    return run_read(feature, epoch_).count.source;
+  };
+  ASSERT_EQ(read_repeatedly(other), Source::kSlidingWindow);
+  get_owner().limit_cache_growth(0);
+  EXPECT_TRUE(make_read(get_owner(), epoch_, stored).run_build({}).lacks_memory);
+  get_owner().limit_cache_growth(0, 4 << 20);
+  EXPECT_FALSE(make_read(get_owner(), epoch_, stored).run_build({}).lacks_memory);
+  const MaintenanceLimits limits{.spare_bytes = 0, .keeps_caches = true};
+  while (get_owner().has_maintenance_work(limits)) get_owner().run_maintenance_step(1000, limits);
+  EXPECT_EQ(read_repeatedly(other), Source::kScan);
+  EXPECT_LT(run_read(stored, epoch_).work, 2000);
+
+  // The set no longer has the query, but reads keep its window.
+  for (int count = 0; count < 4; ++count) {
+    commit_epoch(10'000);
+    EXPECT_EQ(run_read(stored, epoch_).count.source, Source::kSlidingWindow);
+    get_owner().advance_horizon(epoch_);
+  }
+  while (get_owner().has_maintenance_work(limits)) get_owner().run_maintenance_step(1000, limits);
+  EXPECT_EQ(get_owner().get_cache_bytes(), 0U);
+}
+
 TEST_F(DistinctCountTest, ThreadsShareOneWindowAtDifferentEpochs) {
   create_partitions(EdgeIds::kWide, 250, 1);
   const Feature feature{.max_age_ms = 90'000, .min_age_ms = 0, .filters = {is_declined_}};

@@ -1,5 +1,7 @@
 #include "graph/distinct/sliding_window.h"
 
+#include <absl/cleanup/cleanup.h>
+
 #include <algorithm>
 
 #include "base/query_isolation.h"
@@ -90,7 +92,8 @@ auto SlidingWindow::count_keys(const Request& request, WorkBudget& budget, std::
     if (build != nullptr) build->needs_later_epoch = true;
     return Outcome::kFailed;
   }
-  if (build != nullptr && read.store.partials.has_spare_memory(read.store, read.list) &&
+  if (build != nullptr &&
+      read.store.partials.has_spare_memory(read.store, CacheClaim::get_initial_state()) &&
       !partials.dead_row_finder.build_filters(read.store, {read.record, read.scan.list},
                                               read.list.tree, partials.log, budget)) {
     return Outcome::kSuspended;
@@ -118,16 +121,22 @@ auto SlidingWindow::count_keys(const Request& request, WorkBudget& budget, std::
     warming_schedule_.record_read(read.store, read.scan.node, read.list);
   }
   update_byte_count();
-  if (get_byte_count() > initial_byte_count) {
-    require_spare_memory(get_byte_count() - initial_byte_count);
-    if (get_byte_count() > request.max_byte_count) abandon_window();
-  }
+  if (get_byte_count() > initial_byte_count)
+    check_growth(get_byte_count() - initial_byte_count, request.max_byte_count);
   is_moving_ = false;
   if (build != nullptr) {
     build->is_stored = is_built();
     build->incarnation = static_cast<std::uint64_t>(read.record.created_position);
   }
   return outcome;
+}
+
+void SlidingWindow::check_growth(std::size_t growth_bytes, std::size_t max_byte_count) {
+  absl::Cleanup report_shortage = report_cache_memory_shortage;
+  require_spare_memory(growth_bytes);
+  if (get_byte_count() <= max_byte_count) return std::move(report_shortage).Cancel();
+  is_oversized_ = true;
+  abandon_window();
 }
 
 auto SlidingWindow::move_to_read(const Request& request, WorkBudget& budget) -> Outcome {

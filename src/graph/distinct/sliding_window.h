@@ -34,6 +34,8 @@ class SlidingWindow {
   bool is_built() const { return phase_ == Phase::kBuilt; }
   // True once the window has proved too large or too slow. Every count then fails.
   bool is_abandoned() const { return phase_ == Phase::kAbandoned; }
+  // True if that was for its size.
+  bool is_oversized() const { return is_oversized_; }
   std::size_t get_byte_count() const { return byte_count_.load(std::memory_order_relaxed); }
 
   // Sets `result` if it returns kCounted, except for a BackgroundBuild. All suspended counts share
@@ -69,10 +71,13 @@ class SlidingWindow {
   // Updates the count of each of `keys`, and empties that.
   void commit_keys(DistinctKeys& keys, std::int32_t difference, WorkBudget& budget);
   void update_byte_count();
+  // Abandons the window if it exceeds `max_byte_count`. Throws if the process lacks the memory.
+  void check_growth(std::size_t growth_bytes, std::size_t max_byte_count);
 
   const WindowShape shape_;
   const Epoch first_epoch_;
   std::atomic<Phase> phase_ = Phase::kRecording;
+  std::atomic<bool> is_oversized_ = false;
   std::atomic<std::size_t> byte_count_ = 0;
 
   std::mutex mutex_;

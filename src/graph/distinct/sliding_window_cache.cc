@@ -10,7 +10,7 @@
 namespace epochgraph::graph_internal {
 namespace {
 
-// A read searches them linearly.
+// Besides those of the query sets. A read searches them linearly.
 constexpr std::size_t kMaxWindowsPerList = 32;
 // A window copies the strings of its filters.
 constexpr std::size_t kMaxFilterBytes = 4096;
@@ -52,10 +52,12 @@ bool has_close_bounds(const DistinctRead& read, const CellRange& bounds, Timesta
 
 }  // namespace
 
-std::size_t SlidingWindowCache::get_max_byte_count(const DistinctRead& read) const {
+std::size_t SlidingWindowCache::get_max_byte_count(const DistinctRead& read,
+                                                   CacheClaim::State state) const {
   constexpr std::size_t kMinByteCount = 4 << 20;
-  return std::min(std::max<std::size_t>(read.store.arena.get_used_bytes() / 2, kMinByteCount),
-                  limit_.get_max_bytes(read.store, read.list));
+  return limit_.get_max_bytes(
+      state, std::max<std::size_t>(read.store.arena.get_used_bytes() / 2, kMinByteCount),
+      byte_count_ - unclaimed_byte_count_);
 }
 
 auto SlidingWindowCache::find_entry(const DistinctRead& read) const -> Entry* {
@@ -71,12 +73,20 @@ auto SlidingWindowCache::find_entry(const DistinctRead& read) const -> Entry* {
 }
 
 void SlidingWindowCache::update_byte_count(Entry& entry) const {
-  byte_count_ -= std::exchange(entry.byte_count, kWindowBytes + entry.window->get_byte_count());
-  byte_count_ += entry.byte_count;
+  const std::size_t byte_count = kWindowBytes + entry.window->get_byte_count();
+  if (byte_count == entry.byte_count) return;
+  // The difference is modulo 2^64.
+  const std::size_t difference = byte_count - std::exchange(entry.byte_count, byte_count);
+  byte_count_ += difference;
+  if (!entry.claim.is_claimed()) unclaimed_byte_count_ += difference;
 }
 
 void SlidingWindowCache::update_entry(Entry& entry, const DistinctRead& read) const {
   update_byte_count(entry);
+  const bool was_claimed = entry.claim.is_claimed();
+  entry.claim.renew_claim(read.store.epochs.back().timestamp);
+  if (!was_claimed && entry.claim.is_claimed()) unclaimed_byte_count_ -= entry.byte_count;
+  if (entry.window->is_built()) entry.claim.mark_built();
   // The bounds of a mere update may come from an old parameter.
   if (thread_background_build == nullptr || thread_background_build->may_create) {
     entry.bounds = read.window.range;
@@ -92,7 +102,11 @@ auto SlidingWindowCache::find_window(const DistinctRead& read) const -> Match {
   if (entry == nullptr) return {};
   update_entry(*entry, read);
   // A build stops early, so that it does not displace the complete windows when those grow.
-  const std::size_t limit = get_max_byte_count(read) / 8 * (entry->window->is_built() ? 8 : 7);
+  std::size_t limit = get_max_byte_count(read, entry->claim.get_state());
+  if (!entry->window->is_built()) {
+    const std::size_t own_bytes = entry->claim.is_claimed() ? entry->byte_count : 0;
+    limit -= (limit - std::min(limit, byte_count_ - unclaimed_byte_count_ - own_bytes)) / 8;
+  }
   return {entry->window, limit - std::min(limit, byte_count_ - entry->byte_count)};
 }
 
@@ -103,17 +117,32 @@ void SlidingWindowCache::add_window(const DistinctRead& read) const {
     return;
   }
   const std::unique_lock lock = lock_after_spinning(mutex_);
-  if (find_entry(read) != nullptr || byte_count_ >= get_max_byte_count(read)) return;
+  const BackgroundBuild* const build = get_query_set_build();
+  Entry* entry = find_entry(read);
+  // A query set may have more room than the read that has abandoned a window.
+  if (entry != nullptr &&
+      (build == nullptr || build->lacks_memory || !entry->window->is_oversized()))
+    return;
+  if (byte_count_ >= get_max_byte_count(read, CacheClaim::get_initial_state()))
+    return report_cache_memory_shortage();
   auto window = std::make_shared<SlidingWindow>(read, last_catalog_epoch_);
-  std::vector<Entry>& entries = lists_[ListId(read.record, read.scan.list)];
-  // Any fixed order of replacement has a sequence of reads for which no window is ever built.
-  Entry& entry = entries.size() < kMaxWindowsPerList
-                     ? entries.emplace_back()
-                     : entries[mix_bits(++replacement_count_) % entries.size()];
-  if (entry.window && entry.window->has_multiset()) return;
-  entry.window = std::move(window);
+  if (entry == nullptr) entry = allocate_entry(lists_[ListId(read.record, read.scan.list)]);
+  if (entry == nullptr) return;
+  entry->window = std::move(window);
+  entry->claim.mark_unbuilt();
   SlidingWindow::retain_changes(read);
-  update_entry(entry, read);
+  update_entry(*entry, read);
+}
+
+auto SlidingWindowCache::allocate_entry(std::vector<Entry>& entries) const -> Entry* {
+  const auto is_unclaimed = [](const Entry& entry) { return !entry.claim.is_claimed(); };
+  if (get_query_set_build() != nullptr ||
+      std::cmp_less(std::ranges::count_if(entries, is_unclaimed), kMaxWindowsPerList)) {
+    return &entries.emplace_back();
+  }
+  // Any fixed order of replacement has a sequence of reads for which no window is ever built.
+  Entry& entry = entries[mix_bits(++replacement_count_) % entries.size()];
+  return is_unclaimed(entry) && !entry.window->has_multiset() ? &entry : nullptr;
 }
 
 std::size_t SlidingWindowCache::count_bytes() const {
@@ -126,12 +155,18 @@ std::size_t SlidingWindowCache::count_bytes() const {
 
 template <typename Predicate>
 void SlidingWindowCache::erase_entries(Predicate is_erased) {
-  byte_count_ = 0;
+  std::size_t byte_count = 0;
+  std::size_t unclaimed_byte_count = 0;
   for (auto list = lists_.begin(); list != lists_.end();) {
     std::erase_if(list->second, is_erased);
-    for (const Entry& entry : list->second) byte_count_ += entry.byte_count;
+    for (const Entry& entry : list->second) {
+      byte_count += entry.byte_count;
+      if (!entry.claim.is_claimed()) unclaimed_byte_count += entry.byte_count;
+    }
     list = list->second.empty() ? lists_.erase(list) : std::next(list);
   }
+  byte_count_ = byte_count;
+  unclaimed_byte_count_ = unclaimed_byte_count;
 }
 
 void SlidingWindowCache::adopt_catalog(const Store& store, const Catalog& previous) {
@@ -151,7 +186,15 @@ void SlidingWindowCache::free_unused_windows(const Store& store) {
   const EpochState& horizon = store.epochs.front();
   if (horizon.timestamp < last_scan_time_ + kScanIntervalMs) return;
   last_scan_time_ = horizon.timestamp;
+  for (auto& [list, entries] : lists_) {
+    for (Entry& entry : entries) entry.claim.expire_claim(horizon.timestamp);
+  }
   erase_entries([&](const Entry& entry) { return entry.applied_epoch < horizon.epoch; });
+}
+
+void SlidingWindowCache::discard_unclaimed_windows() {
+  if (has_unclaimed_windows())
+    erase_entries([](const Entry& entry) { return !entry.claim.is_claimed(); });
 }
 
 void SlidingWindowCache::clear() {

@@ -18,10 +18,10 @@ struct MaintenanceLimits {
   bool may_purge_early = true;
   // The moves of those rows are spread over retention periods, but not over more than this time.
   std::int64_t max_purge_duration_ms = std::numeric_limits<std::int64_t>::max();
-  // The growth that recomputable caches may take, and that of the long lists if it is more.
+  // The growth that recomputable caches may take, and that of the query sets' if it is more.
   std::uint64_t cache_bytes = std::numeric_limits<std::uint64_t>::max();
-  std::uint64_t long_list_cache_bytes = 0;
-  // Without it, they are discarded once `spare_bytes` is 0.
+  std::uint64_t query_set_cache_bytes = 0;
+  // Once `spare_bytes` is 0, they are discarded; with this, except for those of the query sets.
   bool keeps_caches = false;
 
   bool discards_caches() const { return spare_bytes == 0 && !keeps_caches; }

@@ -126,7 +126,7 @@ class FoldingScan {
     if (!lock) return step;
     const absl::Cleanup update_byte_count = [&] { cache.update_byte_count(partials_); };
     partials_.record_read(read_.store, read_.list);
-    const bool has_spare_memory = cache.has_spare_memory(read_.store, read_.list);
+    bool has_spare_memory = false;
     TileSet* tile_set = find_tile_set(has_spare_memory);
     if (tile_set == nullptr) return std::nullopt;
     const bool has_epoch = select_epoch(*tile_set);
@@ -148,6 +148,8 @@ class FoldingScan {
                  partials_.dead_row_finder.build_filters(read_.store, list_id_, read_.list.tree,
                                                          partials_.log, budget)) {
         step = reader.build_tiles(position, has_spare_memory);
+        if (step.scan_end == kMaxEdgeKey && build_->may_create && !build_->lacks_memory)
+          tile_set->claim.mark_built();
       }
     }
     read_.scan.folder->exchange_dependencies(tile_set->dependencies);
@@ -159,8 +161,15 @@ class FoldingScan {
   }
 
  private:
-  TileSet* find_tile_set(bool has_spare_memory) {
+  // Sets `has_spare_memory` to whether it may grow.
+  TileSet* find_tile_set(bool& has_spare_memory) {
+    const TimestampMs time = read_.store.epochs.back().timestamp;
     TileSet* tile_set = partials_.find_tile_set(key_);
+    if (tile_set != nullptr) tile_set->claim.renew_claim(time);
+    const CacheClaim::State state =
+        tile_set != nullptr ? tile_set->claim.get_state() : CacheClaim::get_initial_state();
+    has_spare_memory = read_.store.partials.has_spare_memory(read_.store, state);
+    if (!has_spare_memory && state == CacheClaim::State::kBuilding) report_cache_memory_shortage();
     if (std::exchange(is_counted_, true)) return tile_set;
     if (!has_spare_memory) {
       if (build_ != nullptr) return tile_set;
@@ -173,7 +182,9 @@ class FoldingScan {
         !(build_ != nullptr ? build_->may_create : partials_.has_recorded_scan(key_))) {
       return tile_set;
     }
-    return &partials_.add_tile_set(read_.store, key_);
+    tile_set = &partials_.add_tile_set(read_.store, key_);
+    tile_set->claim.renew_claim(time);
+    return tile_set;
   }
 
   // Returns false if the tiles cannot serve the epoch of the scan.
@@ -311,7 +322,7 @@ bool fold_list(FoldedScan& read, BlockFolder& block_folder, bool is_resumed, Edg
   // A scan that needs a third call is long too.
   const bool is_long = thread_charged_work - initial_work >= read.scan.folder->min_scan_work ||
                        (is_resumed && !is_done);
-  if (!is_long || !cache.has_spare_memory(read.store, read.list)) return is_done;
+  if (!is_long || !cache.has_spare_memory(read.store, CacheClaim::State::kNone)) return is_done;
   if (partials == nullptr) key = find_key();
   if (!key) return is_done;
   if (partials == nullptr) partials = &cache.find_or_add_list(list_id);

@@ -9,7 +9,8 @@
 namespace epochgraph::graph_internal {
 namespace {
 
-constexpr std::size_t kMaxTileSetCount = 64;
+// Besides those of the query sets.
+constexpr std::ptrdiff_t kMaxTileSetCount = 64;
 constexpr std::size_t kMaxScanHashCount = 256;
 // The log keeps the changes of this time for reads at older epochs.
 constexpr TimestampMs kRecentTimeMs = 2000;
@@ -22,6 +23,10 @@ constexpr std::size_t kMaxLogBytes = 16 << 20;
 constexpr std::size_t kHubLogBytesPerRow = 4;
 constexpr std::size_t kTrimIntervalBytes = 8 << 10;
 constexpr WorkBudget kTrimBudget = 1000;
+
+bool is_unclaimed(const std::unique_ptr<TileSet>& tile_set) {
+  return !tile_set->claim.is_claimed();
+}
 
 UndoPosition find_recent_start(const Store& store) {
   return std::ranges::lower_bound(store.epochs, store.epochs.back().timestamp - kRecentTimeMs, {},
@@ -67,11 +72,17 @@ bool ListPartials::has_recorded_scan(std::string_view key) const {
   return std::ranges::count(scan_hashes_, static_cast<std::uint32_t>(hash_string(key))) > 0;
 }
 
+std::vector<std::unique_ptr<TileSet>>::iterator ListPartials::find_oldest_unclaimed_tile_set() {
+  const auto found = std::find_if(tile_sets_.rbegin(), tile_sets_.rend(), is_unclaimed);
+  return found != tile_sets_.rend() ? std::prev(found.base()) : tile_sets_.end();
+}
+
 TileSet& ListPartials::add_tile_set(const Store& store, std::string key) {
   if (!log.is_recording()) log.start_recording(store.partials.get_log_start(store.log));
-  if (tile_sets_.size() == kMaxTileSetCount) {
-    discard_tiles(*tile_sets_.back());
-    tile_sets_.pop_back();
+  if (std::ranges::count_if(tile_sets_, is_unclaimed) >= kMaxTileSetCount) {
+    const auto oldest = find_oldest_unclaimed_tile_set();
+    discard_tiles(**oldest);
+    tile_sets_.erase(oldest);
   }
   auto tile_set = std::make_unique<TileSet>();
   tile_set->key = std::move(key);
@@ -86,16 +97,27 @@ void ListPartials::discard_tiles(TileSet& tile_set) {
 }
 
 void ListPartials::discard_idle_tile_set(const Store& store) {
-  if (tile_sets_.size() < 2 || tile_sets_.back()->next_change.position >= find_recent_start(store))
+  const auto oldest = find_oldest_unclaimed_tile_set();
+  if (oldest == tile_sets_.begin() || oldest == tile_sets_.end() ||
+      (*oldest)->next_change.position >= find_recent_start(store)) {
     return;
-  discard_tiles(*tile_sets_.back());
-  tile_sets_.pop_back();
+  }
+  discard_tiles(**oldest);
+  tile_sets_.erase(oldest);
 }
 
 void ListPartials::discard_tile_sets() {
   for (const auto& tile_set : tile_sets_) discard_tiles(*tile_set);
   tile_sets_.clear();
   retained_epoch_.reset();
+  claim = {};
+}
+
+void ListPartials::discard_unclaimed_tile_sets() {
+  for (const auto& tile_set : tile_sets_) {
+    if (is_unclaimed(tile_set)) discard_tiles(*tile_set);
+  }
+  std::erase_if(tile_sets_, is_unclaimed);
 }
 
 void ListPartials::record_read(const Store& store, const AdjacencyList& list) {
@@ -104,6 +126,7 @@ void ListPartials::record_read(const Store& store, const AdjacencyList& list) {
       list.row_count * std::max(kMinLogBytesPerRow, kLogBytesPerCell * column_count), kMinLogBytes,
       std::max<std::size_t>(kMaxLogBytes, list.row_count * kHubLogBytesPerRow));
   applied_epoch = store.epochs.back().epoch;
+  claim.renew_claim(store.epochs.back().timestamp);
 }
 
 void ListPartials::retain_log(const Store& store) {
@@ -141,7 +164,9 @@ void ListPartials::record_removal(Store& store, const RowLayout& layout, RowSpan
 bool ListPartials::free_unused_memory(const Store& store, WorkBudget& budget) {
   const UndoPosition usable_start = std::max(log.get_start(), store.epochs.front().end);
   UndoPosition needed_start = kNever;
+  claim.expire_claim(store.epochs.front().timestamp);
   std::erase_if(tile_sets_, [&](const std::unique_ptr<TileSet>& tile_set) {
+    tile_set->claim.expire_claim(store.epochs.front().timestamp);
     const UndoPosition position = tile_set->next_change.position;
     if (position < usable_start) {
       discard_tiles(*tile_set);
@@ -164,16 +189,23 @@ bool ListPartials::free_unused_memory(const Store& store, WorkBudget& budget) {
   return is_trimmed && garbage_.empty();
 }
 
-std::int64_t ListPartials::take_byte_difference() {
-  std::size_t byte_count = sizeof(*this) + scan_hashes_.size() * sizeof(scan_hashes_[0]) +
-                           log.get_byte_count() + dead_row_finder.get_byte_count();
+CacheBytes ListPartials::take_byte_difference() {
+  CacheBytes bytes;
+  const auto add_bytes = [&](std::size_t byte_count, bool is_claimed) {
+    bytes.total += static_cast<std::int64_t>(byte_count);
+    if (!is_claimed) bytes.unclaimed += static_cast<std::int64_t>(byte_count);
+  };
+  add_bytes(sizeof(*this) + scan_hashes_.size() * sizeof(scan_hashes_[0]) + log.get_byte_count() +
+                dead_row_finder.get_byte_count(),
+            claim.is_claimed());
   for (const auto& tile_set : tile_sets_) {
-    byte_count += sizeof(TileSet) + tile_set->key.size() + tile_set->tree.get_byte_count() +
-                  tile_set->versions.get_byte_count();
+    add_bytes(sizeof(TileSet) + tile_set->key.size() + tile_set->tree.get_byte_count() +
+                  tile_set->versions.get_byte_count(),
+              tile_set->claim.is_claimed());
   }
-  for (const TileTree& tree : garbage_) byte_count += tree.get_byte_count();
-  const auto total = static_cast<std::int64_t>(byte_count);
-  return total - std::exchange(reported_byte_count_, total);
+  for (const TileTree& tree : garbage_) add_bytes(tree.get_byte_count(), false);
+  const CacheBytes previous = std::exchange(reported_bytes_, bytes);
+  return {bytes.total - previous.total, bytes.unclaimed - previous.unclaimed};
 }
 
 }  // namespace epochgraph::graph_internal

@@ -5,6 +5,7 @@
 #include <atomic>
 #include <mutex>
 
+#include "graph/partials/cache_limit.h"
 #include "graph/partials/dead_row_finder.h"
 #include "graph/partials/tile_versions.h"
 #include "graph/partials/warming_schedule.h"
@@ -23,7 +24,13 @@ struct TileSet {
   UndoPosition epoch_end = kBeforeAll;
   std::set<std::uint16_t> dependencies;  // See EdgeFolder::exchange_dependencies.
   WarmingSchedule warming_schedule;
+  CacheClaim claim;
   bool is_updating = false;  // Stays set if an exception has left the tiles inconsistent.
+};
+
+struct CacheBytes {
+  std::int64_t total = 0;
+  std::int64_t unclaimed = 0;  // The part that no query set needs.
 };
 
 class ListPartials {
@@ -33,13 +40,14 @@ class ListPartials {
   // These two are for the recent long scans without a TileSet.
   void record_scan(std::string_view key);
   bool has_recorded_scan(std::string_view key) const;
-  // It may replace the least recently used one.
+  // It may replace the least recently used unclaimed one.
   TileSet& add_tile_set(const Store& store, std::string key);
   void discard_tiles(TileSet& tile_set);
-  // Discards the least recently used TileSet, unless a recent read has used it.
+  // Discards the least recently used unclaimed TileSet, unless a recent read has used it.
   void discard_idle_tile_set(const Store& store);
   // Also ends the effect of retain_log.
   void discard_tile_sets();
+  void discard_unclaimed_tile_sets();
 
   // Called by every read that uses the log.
   void record_read(const Store& store, const AdjacencyList& list);
@@ -57,8 +65,8 @@ class ListPartials {
   bool free_unused_memory(const Store& store, WorkBudget& budget);
   bool is_empty() const { return !log.is_recording() && garbage_.empty() && log.is_empty(); }
   // The change of the memory use since the last call.
-  std::int64_t take_byte_difference();
-  std::int64_t get_reported_bytes() const { return reported_byte_count_; }
+  CacheBytes take_byte_difference();
+  const CacheBytes& get_reported_bytes() const { return reported_bytes_; }
 
   // As lock_or_end_step for `mutex`. A BackgroundBuild lets the waiting readers go first.
   [[nodiscard]] std::unique_lock<std::mutex> lock_for_step(WorkBudget& budget);
@@ -67,11 +75,14 @@ class ListPartials {
   std::atomic<bool> is_building = false;  // The last step has left tiles to build.
   RowChangeLog log;
   DeadRowFinder dead_row_finder;
+  CacheClaim claim;                         // Of `log` and `dead_row_finder`.
   Epoch applied_epoch;                      // As of the last read.
   std::size_t unreported_change_count = 0;  // See PartialCache::take_changed_incarnations.
 
  private:
   void append_write(Store& store, const RowLayout& layout, RowSpan row, bool is_removal);
+  // The end of `tile_sets_` if all are claimed.
+  std::vector<std::unique_ptr<TileSet>>::iterator find_oldest_unclaimed_tile_set();
 
   std::atomic<int> waiting_reader_count_ = 0;
   std::atomic<bool> has_blocked_reader_ = false;     // Since a BackgroundBuild last paused.
@@ -82,7 +93,7 @@ class ListPartials {
   std::optional<Epoch> retained_epoch_;  // The applied one at the last call of retain_log.
   std::vector<TileTree> garbage_;
   std::size_t trimmed_byte_count_ = 0;  // Of `log`, after it was last trimmed.
-  std::int64_t reported_byte_count_ = 0;
+  CacheBytes reported_bytes_;
 };
 
 }  // namespace epochgraph::graph_internal

@@ -33,13 +33,20 @@ ListPartials& PartialCache::find_or_add_list(const ListId& list_id) const {
 }
 
 void PartialCache::update_byte_count(ListPartials& partials) const {
-  if (const std::int64_t difference = partials.take_byte_difference())
-    byte_count_.fetch_add(difference, std::memory_order_relaxed);
+  add_bytes(partials.take_byte_difference());
 }
 
-bool PartialCache::has_spare_memory(const Store& store, const AdjacencyList& list) const {
-  return get_byte_count() < limit_.get_max_bytes(store, list) &&
-         get_byte_count() < std::max<std::size_t>(store.arena.get_used_bytes() / 2, kMinCacheBytes);
+void PartialCache::add_bytes(const CacheBytes& difference) const {
+  if (difference.total != 0) byte_count_.fetch_add(difference.total, std::memory_order_relaxed);
+  if (difference.unclaimed != 0)
+    unclaimed_byte_count_.fetch_add(difference.unclaimed, std::memory_order_relaxed);
+}
+
+bool PartialCache::has_spare_memory(const Store& store, CacheClaim::State state) const {
+  const std::size_t byte_count = get_byte_count();
+  const std::size_t share = std::max<std::size_t>(store.arena.get_used_bytes() / 2, kMinCacheBytes);
+  const std::size_t claimed_bytes = byte_count - std::min(byte_count, get_unclaimed_byte_count());
+  return byte_count < limit_.get_max_bytes(state, share, claimed_bytes);
 }
 
 ListPartials* PartialCache::find_logged_list(const ListId& list_id) {
@@ -89,18 +96,24 @@ void PartialCache::log_removals(Store& store, const ListId& list_id, const EdgeB
   }
 }
 
-bool PartialCache::trim_next_list(const Store& store, bool is_discarded, WorkBudget& budget) {
+bool PartialCache::trim_next_list(const Store& store, Discard discard, WorkBudget& budget) {
   constexpr WorkBudget kListCost = 50;
   const auto entry = lists_.find(queue_.front());
   ListPartials& partials = *entry->second;
-  if (is_discarded) partials.discard_tile_sets();
+  const bool is_discarded =
+      discard == Discard::kAll || (discard == Discard::kUnclaimed && !partials.claim.is_claimed());
+  if (is_discarded) {
+    partials.discard_tile_sets();
+  } else if (discard == Discard::kUnclaimed) {
+    partials.discard_unclaimed_tile_sets();
+  }
   const bool is_complete = partials.free_unused_memory(store, budget);
   charge_work(budget, kListCost);
   update_byte_count(partials);
   if (!is_complete) return false;
   if (partials.is_empty() &&
       (is_discarded || partials.applied_epoch < store.epochs.front().epoch)) {
-    byte_count_.fetch_sub(partials.get_reported_bytes(), std::memory_order_relaxed);
+    add_bytes({-partials.get_reported_bytes().total, -partials.get_reported_bytes().unclaimed});
     lists_.erase(entry);
   } else {
     queue_.push_back(queue_.front());
@@ -112,12 +125,13 @@ bool PartialCache::trim_next_list(const Store& store, bool is_discarded, WorkBud
 void PartialCache::free_unused_memory(const Store& store) {
   WorkBudget budget = kFreeBudget;
   for (int count = 0; count < kListsPerStep && !queue_.empty(); ++count) {
-    if (!trim_next_list(store, false, budget)) return;
+    if (!trim_next_list(store, Discard::kNothing, budget)) return;
   }
 }
 
-void PartialCache::discard_lists(const Store& store, WorkBudget& budget) {
-  while (budget > 0 && !queue_.empty()) trim_next_list(store, true, budget);
+void PartialCache::discard_lists(const Store& store, bool keeps_claimed, WorkBudget& budget) {
+  while (budget > 0 && !queue_.empty() && (!keeps_claimed || get_unclaimed_byte_count() > 0))
+    trim_next_list(store, keeps_claimed ? Discard::kUnclaimed : Discard::kAll, budget);
 }
 
 }  // namespace epochgraph::graph_internal

@@ -18,6 +18,7 @@
 
 namespace epochgraph::graph_internal {
 
+struct CacheBytes;
 class ListPartials;
 struct Store;
 
@@ -32,19 +33,23 @@ class PartialCache {
   // Called after `partials` has changed.
   void update_byte_count(ListPartials& partials) const;
   std::size_t get_byte_count() const { return byte_count_.load(std::memory_order_relaxed); }
+  // The part that no query set needs.
+  std::size_t get_unclaimed_byte_count() const {
+    return unclaimed_byte_count_.load(std::memory_order_relaxed);
+  }
   // The first position from which a log that starts now is complete.
   UndoPosition get_log_start(const UndoLog& log) const {
     return std::max(log.get_end(), last_write_position_ + 1);
   }
   // Any thread may call these three.
-  void limit_growth(std::uint64_t byte_count, std::uint64_t long_list_byte_count) {
-    limit_.limit_growth(get_byte_count(), byte_count, long_list_byte_count);
+  void limit_growth(std::uint64_t byte_count, std::uint64_t claimed_byte_count) {
+    limit_.limit_growth(get_byte_count(), byte_count, claimed_byte_count);
   }
   std::uint64_t allocate_id() const { return ++last_id_; }
   // See Partition::take_changed_incarnations.
   std::set<UndoPosition> take_changed_incarnations();
-  // False if reads must build no further tile of `list`.
-  bool has_spare_memory(const Store& store, const AdjacencyList& list) const;
+  // False if reads must build no further tile for an entry in `state`.
+  bool has_spare_memory(const Store& store, CacheClaim::State state) const;
 
   // Called before `row` replaces `old_row`, which is empty for an insert. `death` is the position
   // of the tombstone that has deleted `old_row`, or kNever.
@@ -60,16 +65,18 @@ class PartialCache {
   }
   // Performs a short step for the next few lists. Called after the horizon has advanced.
   void free_unused_memory(const Store& store);
-  // Frees everything, as far as the budget allows.
-  void discard_lists(const Store& store, WorkBudget& budget);
+  // Frees everything, or all that no query set needs, as far as the budget allows.
+  void discard_lists(const Store& store, bool keeps_claimed, WorkBudget& budget);
 
  private:
+  enum class Discard : std::uint8_t { kNothing, kUnclaimed, kAll };
   struct ListIdHash {
     std::size_t operator()(const ListId& list_id) const { return mix_bits(list_id.incarnation); }
   };
 
+  void add_bytes(const CacheBytes& difference) const;
   // Performs a step for the first list of `queue_`. Returns false if it needs another one.
-  bool trim_next_list(const Store& store, bool is_discarded, WorkBudget& budget);
+  bool trim_next_list(const Store& store, Discard discard, WorkBudget& budget);
   // Null unless the list's log is recording.
   ListPartials* find_logged_list(const ListId& list_id);
   void count_changes(const ListId& list_id, ListPartials& partials, std::size_t change_count);
@@ -83,6 +90,7 @@ class PartialCache {
   mutable absl::flat_hash_map<ListId, std::unique_ptr<ListPartials>, ListIdHash> lists_;
   mutable std::deque<ListId> queue_;  // The keys of `lists_`, in the order of their next step.
   mutable std::atomic<std::int64_t> byte_count_ = 0;
+  mutable std::atomic<std::int64_t> unclaimed_byte_count_ = 0;
   CacheLimit limit_;
   mutable std::atomic<std::uint64_t> last_id_ = 0;
   std::mutex changed_mutex_;  // Guards `changed_incarnations_`.

@@ -1,5 +1,7 @@
 #include "storage/aggregates/aggregate_builder.h"
 
+#include <spdlog/spdlog.h>
+
 #include <algorithm>
 
 namespace epochgraph::storage {
@@ -19,6 +21,7 @@ constexpr int kMaxRunCount = 8;
 // A search repeats after this multiple of its duration, if the replica has changed.
 constexpr int kSearchPauseFactor = 100;
 constexpr Duration kCheckInterval = 1s;
+constexpr Duration kWarningInterval = 1min;
 // The aggregates of a query outside of the stored sets are kept this long after its last use.
 constexpr Duration kObservedDuration = 10min;
 // A job that must wait for another one of its list is passed by this many.
@@ -45,10 +48,12 @@ void AggregateBuilder::start_service() {
 void AggregateBuilder::append_samples(MetricSamples& samples) const {
   std::size_t task_count = 0;
   std::size_t unbuilt_count = 0;
+  std::size_t oversized_count = 0;
   const std::vector<QueryText> texts = demand_.list_texts();
   for (const auto& [partition, state] : states_) {
     task_count += state->schedule.get_task_count();
     unbuilt_count += state->schedule.count_unbuilt_tasks(texts);
+    oversized_count += state->schedule.count_oversized_tasks(texts);
   }
   MetricWriter writer(samples);
   writer.add_gauge("storage_kept_aggregates",
@@ -56,6 +61,8 @@ void AggregateBuilder::append_samples(MetricSamples& samples) const {
                    task_count);
   writer.add_gauge("storage_unbuilt_aggregates", "Those whose first build is not complete.",
                    unbuilt_count);
+  writer.add_gauge("storage_oversized_aggregates", "Those of query sets that do not fit in memory.",
+                   oversized_count);
 }
 
 void AggregateBuilder::handle_request(ServerId sender, const AggregateRequest& request) {
@@ -79,9 +86,17 @@ AggregateBuildState AggregateBuilder::get_state(PartitionId partition,
     return AggregateBuildState::kRecovering;
   if (state->is_cold && demand_.has_stored_texts())
     state->is_cold = !is_built(*state, demand_.get_stored_texts());
-  if (is_built(*state, texts)) return AggregateBuildState::kBuilt;
-  return state->is_cold && !request.is_proposal ? AggregateBuildState::kCold
-                                                : AggregateBuildState::kBuilding;
+  if (!is_built(*state, texts)) {
+    return state->is_cold && !request.is_proposal ? AggregateBuildState::kCold
+                                                  : AggregateBuildState::kBuilding;
+  }
+  if (request.is_proposal) {
+    return state->schedule.count_oversized_tasks(texts) > 0 ? AggregateBuildState::kOversized
+                                                            : AggregateBuildState::kBuilt;
+  }
+  return read_clock(*state->replica.lock()).read_epoch < state->cold_build_epoch
+             ? AggregateBuildState::kAheadOfClosedEpoch
+             : AggregateBuildState::kBuilt;
 }
 
 bool AggregateBuilder::is_built(const ReplicaState& state, std::span<const QueryText> texts) const {
@@ -272,6 +287,14 @@ void AggregateBuilder::finish_job(Lane& lane, const Replica& replica) {
   const Duration duration = clock.time - lane.start_time;
   ReplicaState& state = *lane.job->state;
   if (lane.job->task) {
+    if (state.is_cold) state.cold_build_epoch = std::max(state.cold_build_epoch, lane.epoch);
+    if (lane.worker.get_build().lacks_memory && clock.time >= next_warning_time_) {
+      next_warning_time_ = clock.time + kWarningInterval;
+      spdlog::warn(
+          "partition {}: an aggregate of a query set on a list of {} edges does not fit in memory, "
+          "so its queries scan the list",
+          replica.get_id(), lane.job->task->target.list.row_count);
+    }
     return AggregateSchedule::record_run(*lane.job->task, lane.worker.get_build(), lane.epoch,
                                          duration, clock);
   }

@@ -31,6 +31,7 @@ class AggregateBuilder {
     AggregateSchedule schedule;
     bool is_cold = true;  // See AggregateBuildState.
     bool is_searching = false;
+    Epoch cold_build_epoch;           // The newest of the runs that ended while it was cold.
     std::uint64_t removal_count = 0;  // Of the demand, when the schedule last followed it.
     // As of the start of the last search for long lists.
     std::uint64_t searched_version = 0;  // Of the demand.
@@ -88,6 +89,7 @@ class AggregateBuilder {
   std::deque<Job> builds_;  // Searches first, then by descending length of the list.
   std::vector<std::unique_ptr<Lane>> lanes_;
   OwnedTimer timer_;
+  MonotonicTime next_warning_time_;
 };
 
 }  // namespace epochgraph::storage

@@ -82,8 +82,11 @@ TEST_P(AggregateBuilderTest, BuildsWhileClosingIsStalled) {
     simulator_.scheduler.run_for(50ms);
   }
   EXPECT_EQ(get_metric(kServer, "storage_unbuilt_aggregates"), 0);
+  EXPECT_EQ(send_request(false, {}).unbuilt_replicas.at(0).state,
+            AggregateBuildState::kAheadOfClosedEpoch);
+  log_.closed_epoch = append_edges(10);
+  simulator_.scheduler.run_for(100ms);
   EXPECT_TRUE(send_request(false, {}).unbuilt_replicas.empty());
-  log_.closed_epoch = log_.get_last_epoch();
   EXPECT_TRUE(is_query_warm());
 }
 

@@ -7,6 +7,8 @@ namespace {
 
 // Bounds the rows by which a query must move a sliding window.
 constexpr Duration kMaxUpdateInterval = 20s;
+// Of a build that has lacked memory.
+constexpr Duration kMinRetryInterval = 5s;
 constexpr int kMaxAttemptCount = 5;
 // The closed epoch stands still for as long as any partition of the cluster is stalled.
 constexpr Duration kClosingTimeout = 1s;
@@ -25,6 +27,15 @@ bool is_due(const AggregateTask& task, const AggregateSchedule::Clock& clock) {
   const bool is_near_horizon = 2 * task.epoch.value < clock.horizon.value + clock.read_epoch.value;
   return !task.is_built || task.attempt_count > 0 || task.is_changed ||
          clock.time >= task.latest_time || (task.is_stored && is_near_horizon);
+}
+
+std::size_t sum_counts(const absl::flat_hash_map<QueryText, std::size_t>& counts,
+                       std::span<const QueryText> texts) {
+  std::size_t task_count = 0;
+  for (const QueryText& text : texts) {
+    if (const auto entry = counts.find(text); entry != counts.end()) task_count += entry->second;
+  }
+  return task_count;
 }
 
 }  // namespace
@@ -60,10 +71,16 @@ void AggregateSchedule::set_targets(std::vector<AggregateTarget> targets, const 
 void AggregateSchedule::index_tasks() {
   task_list_.clear();
   unbuilt_counts_.clear();
+  oversized_counts_.clear();
   for (const auto& [key, task] : tasks_) {
     task_list_.push_back(task);
-    if (!task->is_built) ++unbuilt_counts_[task->target.text];
+    count_task(*task);
   }
+}
+
+void AggregateSchedule::count_task(const AggregateTask& task) {
+  if (!task.is_built) ++unbuilt_counts_[task.target.text];
+  if (task.lacks_memory) ++oversized_counts_[task.target.text];
 }
 
 void AggregateSchedule::add_observed_target(std::uint64_t id, AggregateTarget target,
@@ -125,8 +142,9 @@ std::vector<AggregateTaskPtr> AggregateSchedule::take_due_tasks(
     const Clock& clock, std::span<const std::uint64_t> changed_incarnations) {
   std::vector<AggregateTaskPtr> due_tasks;
   unbuilt_counts_.clear();
+  oversized_counts_.clear();
   const auto visit_task = [&](const AggregateTaskPtr& task) {
-    if (!task->is_built) ++unbuilt_counts_[task->target.text];
+    count_task(*task);
     task->is_changed |=
         task->is_stored && std::ranges::binary_search(changed_incarnations, task->incarnation);
     if (!is_due(*task, clock)) return;
@@ -149,20 +167,23 @@ void AggregateSchedule::record_run(AggregateTask& task, const BackgroundBuild& b
   task.attempt_count = 0;
   task.is_built = true;
   task.is_stored = build.is_stored;
+  task.lacks_memory = build.lacks_memory;
   task.incarnation = build.incarnation;
   task.epoch = epoch;
   task.min_epoch = std::max(task.min_epoch, epoch);
   task.earliest_time = clock.time + (build.is_stored ? Duration() : kFailurePauseFactor * duration);
-  task.latest_time = clock.time + kMaxUpdateInterval;
+  task.latest_time =
+      clock.time + (build.lacks_memory ? std::clamp<Duration>(kFailurePauseFactor * duration,
+                                                              kMinRetryInterval, kMaxUpdateInterval)
+                                       : kMaxUpdateInterval);
 }
 
 std::size_t AggregateSchedule::count_unbuilt_tasks(std::span<const QueryText> texts) const {
-  std::size_t task_count = 0;
-  for (const QueryText& text : texts) {
-    if (const auto entry = unbuilt_counts_.find(text); entry != unbuilt_counts_.end())
-      task_count += entry->second;
-  }
-  return task_count;
+  return sum_counts(unbuilt_counts_, texts);
+}
+
+std::size_t AggregateSchedule::count_oversized_tasks(std::span<const QueryText> texts) const {
+  return sum_counts(oversized_counts_, texts);
 }
 
 }  // namespace epochgraph::storage

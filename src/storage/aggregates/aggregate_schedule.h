@@ -21,6 +21,7 @@ struct AggregateTask {
 
   bool is_built = false;      // Or it has turned out that nothing can be stored.
   bool is_stored = false;     // By the last run.
+  bool lacks_memory = false;  // In the last run.
   bool is_changed = false;    // Its list has many changes that it has not applied.
   bool is_scheduled = false;  // Queued or running.
   bool is_removed = false;
@@ -72,17 +73,21 @@ class AggregateSchedule {
 
   // As of the last take_due_tasks or change of the tasks.
   std::size_t count_unbuilt_tasks(std::span<const QueryText> texts) const;
+  // Likewise, those whose aggregates do not fit in memory. They count as built.
+  std::size_t count_oversized_tasks(std::span<const QueryText> texts) const;
   std::size_t get_task_count() const { return tasks_.size() + observed_tasks_.size(); }
 
  private:
   using TaskKey = std::tuple<NodeKey, std::string_view, AggregateSite>;
 
   void index_tasks();
+  void count_task(const AggregateTask& task);
   void limit_observed_tasks(const LongList& list);
 
   std::map<TaskKey, AggregateTaskPtr> tasks_;
   std::vector<AggregateTaskPtr> task_list_;  // Of `tasks_`, for a fast pass.
   absl::flat_hash_map<QueryText, std::size_t> unbuilt_counts_;
+  absl::flat_hash_map<QueryText, std::size_t> oversized_counts_;
   std::map<std::uint64_t, AggregateTaskPtr> observed_tasks_;  // By AggregateUse::id.
 };
 

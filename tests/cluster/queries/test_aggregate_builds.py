@@ -52,8 +52,8 @@ PARAMETER_QUERY = f"{HUB} WHERE p.amount > $limit RETURN sum(p.amount * 3)"
 
 @pytest.fixture
 def start_hub_cluster(start_cluster: Callable[..., Cluster]) -> Callable[..., Cluster]:
-    def start(has_payments: bool = True, **options) -> Cluster:
-        settings = {"retention_ms": RETENTION_MS, "shutdown_delay_ms": 0}
+    def start(has_payments: bool = True, retention_ms: int = RETENTION_MS, **options) -> Cluster:
+        settings = {"retention_ms": retention_ms, "shutdown_delay_ms": 0}
         layout = {"partitions": 1, "replicas": 1, "storage_nodes": 1, "sequencers": 1}
         cluster = start_cluster(settings, **{**layout, "gateways": 1, **options})
         cluster.create_client().put_schema(SCHEMA)
@@ -117,6 +117,20 @@ def test_new_queries_of_a_set_are_warm_at_once_and_after_a_restart(start_hub_clu
         lambda: sum(client.fetch_metric("storage_kept_aggregates")) <= len(RESULTS),
         "removal of the set's aggregates",
     )
+
+
+@pytest.mark.parametrize("aggregate", ["count(DISTINCT c)", "sum(p.amount + 1)"])
+def test_replaced_set_with_many_aggregates_of_one_hub_is_warm(start_hub_cluster, aggregate) -> None:
+    client = start_hub_cluster(retention_ms=60_000).create_client()
+    # Queries outside the sets get 32 windows, which both versions exceed, and 64 sets of tiles.
+    query_count = 20 if "DISTINCT" in aggregate else 66
+    for version in range(2):
+        queries = [
+            f"{HUB} WHERE p.amount < {100 * version + index + 3} RETURN {aggregate}"
+            for index in range(query_count)
+        ]
+        put_query_set(client, queries)
+    assert [query for query in queries if profile_query(client, query)[1]] == []
 
 
 def test_bulk_load_ends_with_the_aggregates_of_the_sets(start_hub_cluster, tmp_path) -> None:
