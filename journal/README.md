@@ -586,7 +586,10 @@ One entry for each bug: who found it, its cause, the fix and its test. The READM
 - [CRASH-300: load shedding outlasted the fault that started it](bugs/CRASH-300-shedding-outlasts-a-fault.md)
 - [CRASH-302: waiting checkouts made a gateway refuse plain reads](bugs/CRASH-302-waiting-checkouts-refuse-reads.md)
 - [CRASH-303: the throughput of expensive queries collapsed under overload](bugs/CRASH-303-expensive-queries-collapse.md)
+- [CRASH-310: a set's aggregates that do not fit count as built](bugs/CRASH-310-aggregates-that-do-not-fit.md)
 - [CRASH-311: no aggregate is built while closing is stalled](bugs/CRASH-311-no-aggregate-builds-in-a-stall.md)
+- [CRASH-312: queries outside any query set stop all upserts](bugs/CRASH-312-other-queries-stop-upserts.md)
+- [CRASH-313: a replica's catch-up splits a hub, whose checkouts then fail for a minute](bugs/CRASH-313-catch-up-splits-a-hub.md)
 - [CRASH-314: a background update fails a check and discards a sliding window](bugs/CRASH-314-background-update-subtracts-an-absent-edge.md)
 - [CRASH-320: a rolling restart makes every gateway fail `/readyz` at once](bugs/CRASH-320-rolling-restart-fails-all-gateways.md)
 - [CRASH-365: a move swaps in a replica that has not built its aggregates](bugs/CRASH-365-moved-replica-is-cold.md)
