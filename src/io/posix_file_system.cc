@@ -13,6 +13,7 @@
 #include "base/hash.h"
 #include "io/direct_reader.h"
 #include "io/file_descriptor.h"
+#include "io/unreadable_block.h"
 
 namespace epochgraph {
 namespace {
@@ -89,8 +90,7 @@ class PosixFile final : public File {
       if (const int error_number = errno; result < 0 && error_number != EINTR) {
         Error error = make_system_error("read", path_, error_number);
         if (!is_damaged_block_error(error_number)) return error;
-        error.code = ErrorCode::kDataLoss;
-        if (++retry_count > kMaxReadRetryCount) return error;
+        if (++retry_count > kMaxReadRetryCount) return make_unreadable_block_error(error);
         std::this_thread::sleep_for(kReadRetryDelay);
       }
       read_size += std::max<ssize_t>(result, 0);
