@@ -15,7 +15,7 @@ The status now lists a member whose vote is discounted as recovering, and a trus
 **Rejected.** Advancing the count at each start lets a rolled-back machine pass the recorded count. Reusing the unrecorded nonce needs no message, but leaders keep a follower's matched index for each nonce,
 and a vote names a nonce.
 
-**Cost.** After N unrecorded starts in a row, the 12 random bits miss a rollback with a chance of N + 1 in 4,096 instead of 1. Release 0.3.0 cannot read a record with predecessors, and then starts as recovering.
+**Cost.** After N unrecorded starts in a row, the 12 random bits miss a rollback with a chance of N + 1 in 4,096 instead of 1. The record lists them only from cluster version 5 on ([CRASH-401](CRASH-401-rollback-loses-a-vote.md)).
 
 **Tests.** Both cases of `InterruptedRejoinTest` fail without the fix. `restart_lineage.pml` checks that an active start has the state of the latest recorded one, and that crashes alone supersede none;
 its planted defect `FORGET_PREDECESSORS` is this bug.

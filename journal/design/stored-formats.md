@@ -147,6 +147,7 @@ None is written below that version.
 | Messages | The condition of `SubmitCommand`; `recorded_closed_epoch` in the reply to a probe; `uncommitted_epoch` in a `ReadinessAnnouncement`, a probe and its reply; `location_vote` in `MemberHeadroom`; `StatisticsDetails` |
 | Messages of storage nodes | `kUnpacedCheckpointAtClosedEpoch` in a `TransferRequest`; `disk_amplification` in `NeighborClaims` |
 | Messages between sequencers | `ancestry` and `measured_time` in `PeerUpdate` |
+| A sequencer's restart record | `unrecorded_nonces` |
 | Requests' events | A `RequestHeader` without bytes, which looks an id up (`src/rpc/request_events.h`) |
 | Replicated values | Bounded relative deadlines of suppressions (`src/model/suppression.cc`) |
 

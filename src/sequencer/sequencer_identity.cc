@@ -41,10 +41,11 @@ void SequencerMember::configure_group() {
 
 void SequencerMember::present_ancestry() {
   const Catalog& catalog = history_.get_catalog();
-  const std::optional<raft::StartAncestry> ancestry = raft_.get_ancestry();
   // The catalog of epoch 0 is the configuration file's, which does not know the cluster's version.
-  if (!ancestry || catalog.version == Epoch() || catalog.cluster_version < kFifthClusterVersion)
-    return;
+  if (catalog.version == Epoch() || catalog.cluster_version < kFifthClusterVersion) return;
+  driver_.enable_unrecorded_nonces();
+  const std::optional<raft::StartAncestry> ancestry = raft_.get_ancestry();
+  if (!ancestry) return;
   raft_.record_ancestry(context_.server_id, *ancestry);
   peers_.set_ancestry(ancestry);
 }

@@ -3,6 +3,7 @@
 import json
 import os
 import signal
+import time
 from pathlib import Path
 from typing import Callable, Optional
 
@@ -12,6 +13,7 @@ from harness import cluster as cluster_module
 from harness.checked_load import STREAM, CheckedLoad
 from harness.client import wait_until
 from harness.cluster import BINARY, Cluster, is_process_running, run_command
+from harness.events import upsert_node
 from harness.kafka_mock import MockKafka
 from harness.kafka_source import Source
 from harness.model import EventGenerator
@@ -73,6 +75,29 @@ def test_rolling_upgrade_and_rollback_under_load(roles, select_binary, start_clu
     assert all(is_process_running(node["pid"]) for node in cluster.get_nodes())
     for log_path in cluster.directory.glob("**/*.log"):
         assert "malformed" not in log_path.read_text(), log_path
+
+
+def test_sequencer_keeps_its_vote_after_a_rollback(select_binary, start_cluster) -> None:
+    """CRASH-401: no leader has recorded the start of the new release."""
+    cluster = start_cluster(partitions=1, sequencers=3, gateways=1)
+    client = cluster.create_client()
+    client.put_schema({"nodes": {"A": {"id": "int"}}})
+    cluster.wait_until_healthy()
+    down_id, paused_id, upgraded_id = [node["id"] for node in cluster.get_nodes("sequencer")]
+    cluster.signal_nodes([down_id], signal.SIGKILL)
+
+    def is_acknowledged(seq: int) -> bool:
+        return client.post_events("events", [upsert_node(("A", seq))], seq).status == 200
+
+    wait_until(lambda: is_acknowledged(1), "acknowledgement before the upgrade")
+    cluster.signal_nodes([paused_id], signal.SIGSTOP)
+    for binary in (BINARY, RELEASE_BINARY):
+        select_binary(binary)
+        cluster.signal_nodes([upgraded_id], signal.SIGKILL)
+        cluster.start_node(upgraded_id)
+        time.sleep(1)  # The process writes its restart record.
+    cluster.signal_nodes([paused_id], signal.SIGCONT)
+    wait_until(lambda: is_acknowledged(2), "acknowledgement after the rollback")
 
 
 @pytest.mark.parametrize("roles", ROLE_ORDERS, ids="-".join)

@@ -132,7 +132,9 @@ std::optional<raft::LogIndex> RaftDriver::get_damaged_index() const {
 
 void RaftDriver::flush_output() {
   if (restart_file_ != nullptr) {
-    const raft::RestartRecord record = member_.get_restart_record();
+    raft::RestartRecord record = member_.get_restart_record();
+    // With predecessors, an earlier start has seen version 5, which this one may have yet to apply.
+    if (!stores_unrecorded_nonces_ && !member_.get_ancestry()) record.unrecorded_nonces = {};
     if (std::exchange(stored_restart_record_, record) != record &&
         !restart_file_->write_contents(encode_to_string(record))) {
       return context_.loop.stop_with_failure("sequencer: cannot update its record in /dev/shm");

@@ -28,6 +28,8 @@ class RaftDriver {
   // Keeps the member's RestartRecord in `file`, which outlives the driver. Call before
   // flush_output.
   void set_restart_file(VolatileFile* file) { restart_file_ = file; }
+  // Call from cluster version 5 on. Release 0.3.0 cannot decode a record with that field.
+  void enable_unrecorded_nonces() { stores_unrecorded_nonces_ = true; }
 
   // Sends the member's messages and starts its write.
   void flush_output();
@@ -71,6 +73,7 @@ class RaftDriver {
   Task on_change_;
   VolatileFile* restart_file_ = nullptr;
   raft::RestartRecord stored_restart_record_;
+  bool stores_unrecorded_nonces_ = false;
   bool is_writing_ = false;
   bool is_reading_ = false;
   bool is_trimming_ = false;
