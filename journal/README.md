@@ -203,6 +203,7 @@ Some commit ids [no longer resolve](design/unreleased-work.md#commit-ids-that-no
 - [Hubs, long reads and stored aggregates at their limits](design/hub-limits-test.md)
 - [Narrowed promises and contradictions of the manual](design/promises-and-contradictions.md)
 - [Tests that could not fail, and the disk space of CI](design/stricter-tests.md)
+- [A check of the fixes of sequencers and storage nodes](design/core-fixes-check.md)
 
 ## Bugs
 
@@ -312,6 +313,7 @@ One entry for each bug: who found it, its cause, the fix and its test. The READM
 - [LOSS-110: Debezium's placeholder in a flattened record overwrote a stored value](bugs/LOSS-110-placeholder-in-flattened-record.md)
 - [LOSS-111: a start at explicit offsets passed an expired tombstone](bugs/LOSS-111-expired-tombstone-after-start-offsets.md)
 - [LOSS-324: a source of 0.3.0 without a saved position passed an expired tombstone](bugs/LOSS-324-undated-start-of-the-last-release.md)
+- [LOSS-400: a brief read outage during a start discards every replica](bugs/LOSS-400-brief-read-outage-discards-all-replicas.md)
 - [WRONG-1: a deposed Kafka leader made stale data look fresh](bugs/WRONG-1-deposed-kafka-leader.md)
 - [WRONG-2: a gateway whose clocks stood still served old data as fresh](bugs/WRONG-2-frozen-gateway.md)
 - [WRONG-3: deleted nodes returned after a halt or an added partition](bugs/WRONG-3-node-deletes-after-halt.md)
@@ -593,6 +595,7 @@ One entry for each bug: who found it, its cause, the fix and its test. The READM
 - [CRASH-314: a background update fails a check and discards a sliding window](bugs/CRASH-314-background-update-subtracts-an-absent-edge.md)
 - [CRASH-320: a rolling restart makes every gateway fail `/readyz` at once](bugs/CRASH-320-rolling-restart-fails-all-gateways.md)
 - [CRASH-365: a move swaps in a replica that has not built its aggregates](bugs/CRASH-365-moved-replica-is-cold.md)
+- [CRASH-401: a sequencer loses its vote in a rollback to 0.3.0](bugs/CRASH-401-rollback-loses-a-vote.md)
 - [SEC-1: input after a TLS `close_notify` was buffered without a limit](bugs/SEC-1-input-after-close-notify.md)
 - [SEC-2: request headers alone made a gateway allocate gigabytes](bugs/SEC-2-declared-body-size.md)
 - [SEC-3: clients without a token blocked other clients](bugs/SEC-3-clients-without-a-token.md)
