@@ -51,6 +51,22 @@ class ParameterCounter {
   absl::flat_hash_set<const void*> addresses_;
 };
 
+// Whether `timeline` has no epoch yet that `input` can read without waiting for a stall to end.
+bool needs_later_epoch(const QueryRequest& input, const TimelineView& timeline) {
+  if (!may_wait_for_epoch(input)) return false;
+  if (input.events || !timeline.has_history()) return true;
+  const QueryOptions& options = input.options;
+  // With a staleness bound, a query reads an unclosed epoch or fails early.
+  const Epoch readable_epoch =
+      options.max_staleness ? timeline.get_newest_epoch() : timeline.get_closed_epoch();
+  return options.min_epoch > readable_epoch ||
+         std::ranges::any_of(options.min_positions, [&](const StreamSeq& position) {
+           const std::optional<Epoch> epoch =
+               timeline.find_epoch_with_position(position.stream, position.seq);
+           return !epoch || *epoch > readable_epoch;
+         });
+}
+
 Status check_queue_delay(Duration delay, Duration max_delay) {
   if (delay <= max_delay) return {};
   return make_error(ErrorCode::kThrottled, "overloaded: queries wait {} ms to start",
@@ -84,9 +100,10 @@ Status check_request_memory(std::size_t statement_count, std::size_t byte_count)
       [&] { require_spare_memory(statement_count * kWaitingStatementBytes + byte_count); });
 }
 
-QueryAdmission::QueryAdmission(const GatewaySettings& settings, StatementRunner& runner,
-                               const SharedQueryLoad& load, const MemoryBudget& memory)
-    : settings_(settings), runner_(runner), memory_(memory) {
+QueryAdmission::QueryAdmission(const GatewaySettings& settings, const ClusterView& view,
+                               StatementRunner& runner, const SharedQueryLoad& load,
+                               const MemoryBudget& memory)
+    : settings_(settings), view_(view), runner_(runner), memory_(memory) {
   pending_statement_count_.share_total_with(load.pending_statement_count);
   pending_bytes_.share_total_with(load.pending_bytes);
 }
@@ -200,7 +217,7 @@ Status QueryAdmission::check_request(const QueryRequest& input, std::size_t inpu
     record_arrival(options.timeout, /*is_refused=*/false, now);
   }
   // In a stall, such requests accumulate for their whole timeout. They must leave room for others.
-  if (may_wait_for_epoch(input)) {
+  if (needs_later_epoch(input, view_.get_timeline())) {
     const std::int64_t pending_count = pending_statement_count_.get_total();
     const std::int64_t limit = settings_.max_pending_queries;
     if (pending_count >= limit - limit / kNonWaitingReserveDivisor) {

@@ -3,6 +3,7 @@
 #pragma once
 
 #include "gateway/query/statement_runner.h"
+#include "gateway/view/cluster_view.h"
 #include "resources/memory_budget.h"
 
 namespace epochgraph {
@@ -15,7 +16,7 @@ Status check_request_memory(std::size_t statement_count, std::size_t byte_count)
 
 class QueryAdmission {
  public:
-  QueryAdmission(const GatewaySettings& settings, StatementRunner& runner,
+  QueryAdmission(const GatewaySettings& settings, const ClusterView& view, StatementRunner& runner,
                  const SharedQueryLoad& load, const MemoryBudget& memory);
 
   // Reads the budget's last measurement, so that requests touch none of its shared state.
@@ -54,6 +55,7 @@ class QueryAdmission {
   Status reserve_capacity(const QueryRequest& input, MonotonicTime now);
 
   const GatewaySettings& settings_;
+  const ClusterView& view_;
   StatementRunner& runner_;
   const MemoryBudget& memory_;
   std::uint64_t grant_limit_bytes_ = kUnlimitedMemoryBytes;

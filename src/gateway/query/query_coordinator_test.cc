@@ -434,6 +434,19 @@ TEST_F(ImmediateReplyTest, RequestsThatWaitForAnEpochGetNoOtherRefused) {
   cluster.run_for(5s);
 }
 
+TEST_F(ImmediateReplyTest, RequestsThatWaitForAnEpochGetNoReadOfAClosedEpochRefused) {
+  const Epoch closed_epoch = cluster.commit_epoch({{"s", 5}});
+  cluster.run_for(50ms);
+  ASSERT_TRUE(run_query(kLocalQuery, {.min_epoch = closed_epoch}));
+  for (int index = 0; index < 100; ++index)
+    send_request({{{kLocalQuery}}, {.min_epoch = Epoch(1'000'000)}});
+  EXPECT_TRUE(run_query(kLocalQuery, {.min_epoch = closed_epoch}));
+  EXPECT_TRUE(run_query(kLocalQuery, {.min_positions = {{"s", 5}}}));
+  EXPECT_EQ(get_error(run_query(kLocalQuery, {.min_positions = {{"s", 6}}})).code,
+            ErrorCode::kThrottled);
+  cluster.run_for(5s);
+}
+
 TEST(QueryAdmissionTest, OneRequestWithLargeParametersGetsNoOtherRefused) {
   constexpr std::size_t kLimitBytes = 1 << 20;
   FakeCluster cluster;
