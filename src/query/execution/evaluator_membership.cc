@@ -2,6 +2,7 @@
 #include <cmath>
 
 #include "query/execution/evaluator.h"
+#include "query/execution/large_value_memory.h"
 
 namespace epochgraph {
 namespace {
@@ -78,6 +79,8 @@ void Evaluator::hash_members(MemberSet& set) {
     count = std::min(count, context_.settings.scale_threshold(kHashedElementsPerRow));
   }
   count_steps(count);
+  // The table is up to half empty, and has a control byte for each slot.
+  if (set.hashed_count == 0) require_value_memory(2 * elements.size() * (sizeof(Value) + 1));
   set.elements.reserve(elements.size());
   const std::span<const Value> added = elements.subspan(set.hashed_count, count);
   set.elements.insert(added.begin(), added.end());
