@@ -3,10 +3,9 @@
 import time
 from concurrent.futures import ThreadPoolExecutor
 
-from harness.checkouts import make_checkout, post_checkout, send_checkout
-from harness.client import wait_until
+from harness.checkouts import make_checkout, post_checkout, send_checkout, throttle_upserts
 from harness.events import delete_node, upsert_node
-from harness.memory_limits import compute_limit_bytes, set_memory_limit, skip_under_sanitizer
+from harness.memory_limits import set_memory_limit, skip_under_sanitizer
 
 UPSERT = upsert_node(("Card", 1))
 TIMEOUT_MS = 20_000
@@ -20,8 +19,7 @@ def test_throttled_checkouts_block_no_retry_and_no_delete(start_cluster) -> None
     applied = make_checkout(UPSERT)
     applied["request_time"] += 25_000  # It can be repeated for 55 s.
     send_checkout(cluster, applied, TIMEOUT_MS).get_success_body()
-    set_memory_limit(pid, compute_limit_bytes(pid, -8 << 20))
-    wait_until(lambda: post_checkout(cluster, UPSERT, 500).status == 429, "throttled upsert")
+    throttle_upserts(cluster, pid, UPSERT)
 
     with ThreadPoolExecutor(32) as executor:
         upserts = [executor.submit(post_checkout, cluster, UPSERT, TIMEOUT_MS)]
