@@ -5,12 +5,12 @@
 
 **Cause.** librdkafka tests its queue limits only before a fetch, and then decompresses all batches of the response. Its queue also counts only the values, not keys or headers.
 
-**Fix.** `scripts/install-librdkafka` changes two places of the source. A partition's result ends after the compressed batch that reaches its share of the queue, or 1 MiB
+**Fix.** `scripts/install-librdkafka` changes the source. A partition's result ends after the compressed batch that reaches its share of the queue, or 1 MiB
 if that is more; librdkafka fetches the rest again, as after a truncated response. A record counts with its whole size.
 
 **Rejected.** `receive.message.max.bytes` bounds the compressed response and each zstd batch, but not their sum. A fetch size that follows the measured ratio fails when the ratio changes.
 
-**Cost.** The discarded part of such a response crosses the network again. An upgrade of librdkafka has to carry the change; the script fails if it does not apply.
+**Cost.** The discarded part of such a response crosses the network again, which [CRASH-430](CRASH-430-repeated-fetch.md) limits. An upgrade of librdkafka has to carry the change; the script fails if it does not apply.
 
 **Open.** One batch of each partition is still decompressed whole.
 

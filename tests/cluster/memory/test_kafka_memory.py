@@ -17,6 +17,7 @@ from harness.scripted_broker import (
 GZIP_ATTRIBUTE = 1
 BATCH_COUNT = 800
 PADDING = b" " * (512 << 10)
+FETCH_KIBIBYTES = [16, 32, 64, 128, 256, 512, 1024]
 
 
 def make_compressed_log(key: bytes, value: bytes) -> PartitionLog:
@@ -44,3 +45,22 @@ def test_fetch_is_decompressed_only_up_to_the_queue_limit(
         source.put_definition(properties={"queued.max.messages.kbytes": "8192"})
         source.wait_for_offsets([BATCH_COUNT])
     assert read_memory_bytes(pid, "VmHWM") - start_bytes < 200 << 20
+
+
+def test_fetch_size_follows_the_decompressed_part(start_cluster) -> None:
+    """Each fetch of the full 1 MiB would transfer the discarded batches again (CRASH-430)."""
+    cluster = start_cluster(partitions=1, replicas=1, storage_nodes=1, sequencers=1, gateways=1)
+    large_batches = make_compressed_log(b"k", b"[]" + PADDING).batches[:8]
+    small_batches = make_compressed_log(b"k", b"[]").batches[8:16]
+    with ScriptedBroker("orders") as broker:
+        log = PartitionLog(large_batches)
+        broker.partitions.append(log)
+        source = Source(cluster.create_client(), "orders", broker.brokers)
+        source.put_definition(properties={"queued.max.messages.kbytes": "1024"})
+        source.wait_for_offsets([len(log.batches)])
+        for batch in small_batches:
+            with broker.lock:
+                log.batches.append(batch)
+            source.wait_for_offsets([len(log.batches)])
+        with broker.lock:
+            assert broker.requested_sizes == {kibibytes << 10 for kibibytes in FETCH_KIBIBYTES}
