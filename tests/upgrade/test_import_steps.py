@@ -151,6 +151,23 @@ def step_key_property_that_is_added_before_a_record(upgrade: Upgrade) -> Iterato
         assert count_edges(upgrade, name) == 4
 
 
+def step_key_of_nulls_beside_an_added_property(upgrade: Upgrade) -> Iterator[None]:
+    def list_arguments(*rows: str) -> list[str]:
+        path = upgrade.write_file("nulls.csv", "from,to,amount,fee\n" + "".join(rows))
+        edges = f"CHARGED:Payer:Payer={path}"
+        return ["import", "--force", "--edges", edges, "--id-from", "amount,fee"]
+
+    add_edge_type(upgrade, "CHARGED", fee="float")
+    upgrade.run_command(*list_arguments("1,2,1.50,\n"))
+    yield
+    add_edge_type(upgrade, "CHARGED", fee="float", amount="float")
+    arguments = list_arguments("1,2,1.50,\n", "1,2,2.50,0.5\n")
+    upgrade.assert_command_fails('also skip "amount"', *arguments)
+    upgrade.run_command(*arguments, "--new-ids", "--column", "amount=")
+    upgrade.run_command(*arguments)
+    assert count_edges(upgrade, "CHARGED") == 2
+
+
 def step_key_spelled_in_two_formats(upgrade: Upgrade) -> Iterator[None]:
     def import_file(path: Path, *options: str, check: bool = True) -> subprocess.CompletedProcess:
         arguments = ["--force", "--edges", f"MIXED:Payer:Payer={path}", "--id-from", "at"]

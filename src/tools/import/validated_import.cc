@@ -29,20 +29,27 @@ std::vector<Schema> list_earlier_schemas(const Schema& schema, const FileSummary
       return is_column_of(file.header->get_columns()[key.column_index], name);
     });
   };
-  std::vector<Schema> schemas;
-  Schema before_additions = schema;
-  Schema before_drops = schema;
-  for (std::size_t index = schema.edge_types[type_index].properties.size(); index-- > 0;) {
-    PropertyDefinition& added = before_additions.edge_types[type_index].properties[index];
-    PropertyDefinition& dropped = before_drops.edge_types[type_index].properties[index];
-    if (is_key_column(added.name)) {
-      added.name.clear();
-      schemas.push_back(before_additions);
-    } else if (dropped.is_dropped && is_key_column(dropped.former_name.name)) {
-      dropped = {.name = dropped.former_name.name, .type = dropped.type};
-      schemas.push_back(before_drops);
+  // Each state of the drops is combined with every state of the additions.
+  std::vector<Schema> schemas{schema};
+  const std::vector<PropertyDefinition>& properties = schema.edge_types[type_index].properties;
+  for (std::size_t index = properties.size(); index-- > 0;) {
+    if (!is_key_column(properties[index].name)) continue;
+    Schema earlier = schemas.back();
+    earlier.edge_types[type_index].properties[index].name.clear();
+    schemas.push_back(std::move(earlier));
+  }
+  const std::size_t addition_state_count = schemas.size();
+  for (std::size_t index = properties.size(); index-- > 0;) {
+    const PropertyDefinition& dropped = properties[index];
+    if (!dropped.is_dropped || !is_key_column(dropped.former_name.name)) continue;
+    for (std::size_t state = 0; state < addition_state_count; ++state) {
+      Schema earlier = schemas[schemas.size() - addition_state_count];
+      earlier.edge_types[type_index].properties[index] = {.name = dropped.former_name.name,
+                                                          .type = dropped.type};
+      schemas.push_back(std::move(earlier));
     }
   }
+  schemas.erase(schemas.begin());
   return schemas;
 }
 
@@ -199,6 +206,10 @@ void ValidatedImport::infer_key_types(const ImportRecords& records, EdgeProbe& e
   const bool has_run_before_drop = records.has_unrecorded_run_before_drop(schema);
   const std::vector<FileSummary> files = get_files().summarize_files();
   const std::map<std::uint64_t, KeyCellCounts> cell_counts = count_key_cells(files);
+  // The first key column with nulls whose property no edge has, and the other unset properties.
+  const FileSummary* ambiguous_file = nullptr;
+  const KeyColumn* ambiguous_key = nullptr;
+  std::set<std::string> other_names;
   for (const FileSummary& file : files) {
     const std::string& type = file.header->get_source().name;
     for (const KeyColumn& key : file.key_columns) {
@@ -241,18 +252,30 @@ void ValidatedImport::infer_key_types(const ImportRecords& records, EdgeProbe& e
                         quote_text(name)));
       }
       if (!has_value.has_value()) continue;
-      if (null_count > 0) {
-        file.header->throw_at(
-            0, key.column_index,
-            fmt::format("this column of --id-from has nulls, and no edge has its property {}, so "
-                        "version 0.3.0 may have hashed it as that property or as text. If the "
-                        "property existed at its imports, pass --new-ids once; otherwise, first "
-                        "import these files without the property, by skipping it with --column",
-                        quote_text(column.name)));
+      if (null_count > 0 && ambiguous_file == nullptr) {
+        ambiguous_file = &file;
+        ambiguous_key = &key;
+      } else if (ambiguous_key == nullptr || key.name_hash != ambiguous_key->name_hash) {
+        other_names.insert(quote_text(column.name));
       }
       options.key_types[key.name_hash] = ScalarType::kString;
     }
   }
+  // This refusal is the last, because --new-ids also overrides the checks of the other columns.
+  if (ambiguous_file == nullptr) return;
+  std::string message = fmt::format(
+      "this column of --id-from has nulls, and no edge has its property {}, so version 0.3.0 may "
+      "have hashed it as that property or as text. If the property existed at its imports, pass "
+      "--new-ids once; otherwise, first import these files without the property, by skipping it "
+      "with --column",
+      quote_text(ambiguous_file->header->get_columns()[ambiguous_key->column_index].name));
+  if (!other_names.empty()) {
+    message += fmt::format(
+        ". In either case, also skip {} with --column if added after those imports, or the rows "
+        "of 0.3.0 are stored twice",
+        fmt::join(other_names, " and "));
+  }
+  ambiguous_file->header->throw_at(0, ambiguous_key->column_index, message);
 }
 
 void ValidatedImport::match_id_formats(const ImportStreams& streams, const ImportRecords& records) {

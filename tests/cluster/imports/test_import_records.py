@@ -68,7 +68,9 @@ def append_run_of_release_030(client: Client) -> None:
 
 
 @pytest.mark.parametrize(
-    "properties", [{}, {"at": "timestamp", "amount": "float"}], ids=["drop", "add"]
+    "properties",
+    [{}, {"at": "timestamp", "amount": "float"}, {"amount": "float"}],
+    ids=["drop", "add", "drop-and-add"],
 )
 def test_key_types_of_release_030_are_recovered(cluster: Cluster, tmp_path: Path, properties: dict):
     append_run_of_release_030(cluster.create_client())
