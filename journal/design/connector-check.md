@@ -9,7 +9,7 @@ A model tester of the connectors ran these against Apache Kafka with one broker,
 | Gateways with a small `RLIMIT_DATA` | Limits of 185 to 516 MiB | [CRASH-433](../bugs/CRASH-433-thread-stacks-of-a-source.md), open |
 | [A broker's pause of 8 s](../bugs/CRASH-93-catch-up-starves.md) at 65% of the capacity, beside a live stream | One for each value of `counts_toward_age` | Fresh after 12 s with `true`, and after 26 s with `false`. Before its fix, the latter fell further behind. |
 | Nested Protobuf messages after maps, and Avro decimals and times as ids | 4 rolling upgrades from 0.3.0, with 55 to 71 random message types | Each message was applied once, under its own type and the ids of 0.3.0. An ambiguous one halted the source only after the upgrade. |
-| Overlapping Parquet imports before and after an upgrade | About 310 random edge types, with 10 kinds of key column, nulls, sums, and added or dropped properties | No duplicate and no wrong sum. One refusal had no remedy: [CRASH-431](../bugs/CRASH-431-added-and-dropped-key-properties.md), fixed. |
+| Overlapping Parquet imports before and after an upgrade | About 310 random edge types, with 10 kinds of key column, nulls, sums, and added or dropped properties | No duplicate and no wrong sum. About a quarter had a refused command, mostly with a `sum`. Of the few that were examined, one had no remedy: [CRASH-431](../bugs/CRASH-431-added-and-dropped-key-properties.md), fixed. |
 | The advice of `import` for key columns | From the code | [WRONG-432](../bugs/WRONG-432-advice-for-one-key-column.md), fixed |
 
 ## Leads
