@@ -204,6 +204,7 @@ Some commit ids [no longer resolve](design/unreleased-work.md#commit-ids-that-no
 - [Narrowed promises and contradictions of the manual](design/promises-and-contradictions.md)
 - [Tests that could not fail, and the disk space of CI](design/stricter-tests.md)
 - [A check of the fixes of sequencers and storage nodes](design/core-fixes-check.md)
+- [A check of compressed fetches, source priorities and upgraded imports](design/connector-check.md)
 
 ## Bugs
 
@@ -450,6 +451,7 @@ One entry for each bug: who found it, its cause, the fix and its test. The READM
 - [WRONG-271: a key column of nulls became text after the upgrade](bugs/WRONG-271-key-column-of-nulls.md)
 - [WRONG-325: the copy of an export stored edges of 0.3.0 twice after a key property was dropped](bugs/WRONG-325-dropped-key-property-in-a-copy.md)
 - [WRONG-360: a Bolt session's epoch decreased one second after a partition's replicas stopped](bugs/WRONG-360-rollback-just-after-replicas-stop.md)
+- [WRONG-432: the advice for a key column of nulls retyped another column](bugs/WRONG-432-advice-for-one-key-column.md)
 - [CRASH-1: node deletes aborted every server, and again at each restart](bugs/CRASH-1-node-deletes-exhaust-memory.md)
 - [CRASH-2: deleting a hub while memory was short aborted all replicas](bugs/CRASH-2-hub-delete-exhausts-memory.md)
 - [CRASH-3: a schema change that added indexes aborted every server](bugs/CRASH-3-new-index-exhausts-memory.md)
@@ -596,6 +598,11 @@ One entry for each bug: who found it, its cause, the fix and its test. The READM
 - [CRASH-320: a rolling restart makes every gateway fail `/readyz` at once](bugs/CRASH-320-rolling-restart-fails-all-gateways.md)
 - [CRASH-365: a move swaps in a replica that has not built its aggregates](bugs/CRASH-365-moved-replica-is-cold.md)
 - [CRASH-401: a sequencer loses its vote in a rollback to 0.3.0](bugs/CRASH-401-rollback-loses-a-vote.md)
+- [CRASH-410: waiting checkouts got reads of a closed epoch refused](bugs/CRASH-410-reads-of-a-closed-epoch-are-refused.md)
+- [CRASH-412: one request with a long list ended a storage node](bugs/CRASH-412-long-list-ends-a-storage-node.md)
+- [CRASH-430: a source with a small queue never caught up with a compressed topic](bugs/CRASH-430-repeated-fetch.md)
+- [CRASH-431: a command of 0.3.0 was refused after an addition and a drop](bugs/CRASH-431-added-and-dropped-key-properties.md)
+- [CRASH-433: a source aborts gateways with a small `RLIMIT_DATA`](bugs/CRASH-433-thread-stacks-of-a-source.md)
 - [SEC-1: input after a TLS `close_notify` was buffered without a limit](bugs/SEC-1-input-after-close-notify.md)
 - [SEC-2: request headers alone made a gateway allocate gigabytes](bugs/SEC-2-declared-body-size.md)
 - [SEC-3: clients without a token blocked other clients](bugs/SEC-3-clients-without-a-token.md)
@@ -770,6 +777,7 @@ One entry for each bug: who found it, its cause, the fix and its test. The READM
 - [PROMISE-321: `restore` and `/readyz` do not wait for the aggregates of the backup's query sets](bugs/PROMISE-321-restore-ends-before-the-aggregates.md)
 - [PROMISE-366: a `PUT` with a short timeout replaces a set although nothing is built](bugs/PROMISE-366-short-put-stores-an-unbuilt-set.md)
 - [PROMISE-380: workers polled under their own load, and checkouts were slower than in 0.3.0](bugs/PROMISE-380-polling-under-the-own-load.md)
+- [PROMISE-411: throttled checkouts get retries and deletes refused at the gateway](bugs/PROMISE-411-gateway-throttles-retries.md)
 - [R1: `backup recover` accepted a majority of old disks](bugs/R1-recovery-from-old-disks.md)
 - [R2: a small step of most clocks removed edges early](bugs/R2-small-clock-step-removes-edges.md)
 - [R5: a data row was skipped as a title](bugs/R5-title-that-is-a-row.md)
