@@ -22,3 +22,15 @@ In the tester's run with bursts, the refusals ended within 4 s of the pause. In 
 Two older tests of the model depend on their seed, before and after: timeouts alone reach the 90% with 16 of 30 seeds, and bursts start no shedding with 7.
 
 **Test.** `LoadShedderTest.LimitEndsWithTheFaultThatActivatedIt`. It may also explain [CRASH-283](CRASH-283-lower-query-capacity.md), where the median latency was a tenth of the timeout; that was not run again.
+
+**Check by a second model tester.** No run on real processes stayed limited; each ran once, on a shared machine.
+
+| Load and pause of the storage nodes | Refusals after the pause |
+| --- | --- |
+| 30 ms away, 1,500 checkouts/s | 85% for at least 5 s; none after 9 s |
+| 30 ms away, 400 a second | For 2 s |
+| Bursts every 50 ms, 400 a second | For under 1 s |
+| Those bursts at 1,500 a second, four pauses in 8 s | For 3 s |
+| 6 ms away, timeout of 50 ms | For 2 s, and in two later sampled seconds |
+
+On the queueing model, 3,680 faults with different bursts, distances, capacities and rates left the limit active 1,967 times. After 20 s one run still refused over 1%: 200 requests/s in bursts every 50 ms, at a capacity of 1,000. That is not fixed.

@@ -30,7 +30,7 @@ A client recorded each request and reply, and compared every answer with a close
 ## Leads
 
 - With over 1,024 pipelined requests, reading pauses, so the gateway does not notice that the client has closed the connection. Its queries were still running after 6 s.
-- When all storage nodes are starved for 2 s, one healthy gateway withdraws for 7 s. It showed three times.
+- When all storage nodes are starved for 2 s, one healthy gateway withdraws for 7 s. It showed three times ([PROMISE-421](../bugs/PROMISE-421-starved-storage-withdraws-a-gateway.md)).
 - Immediate retries of checkouts with events cut the answers to about 5,000 a second, against 20,000 without events. Those requests are refused only after parsing.
-- By reading: `refuse_before_parsing` also refuses a request with events, if the connection's previous request had none and the same timeout.
+- By reading: `refuse_before_parsing` also refuses a request with events, if the connection's previous request had none and the same timeout ([PROMISE-420](../bugs/PROMISE-420-shedding-refuses-exempt-requests.md)).
 - Not run: sites, Kafka sources, the JavaScript driver, a load balancer that routes each request, and cgroup version 2.

@@ -15,10 +15,11 @@ Each server measures its own delay (`rpc/delay_meter.h`), and the gateways colle
 | --- | --- | --- |
 | Who measures | Each server, about itself: 43 samples a second | Each gateway, from its reads. It has few samples per server and none of the replicas that it does not read, and its own stalls are in all of them. [That failed before](hedging.md). |
 | On which loop | The main loop | A worker. A withdrawn gateway's worker is idle, so the delay would follow the decision and flap. |
-| What | The lateness of a timer, plus the round trips to the faster half of the peers, less each one's minimum | The timer alone misses the network stack, which was a tunnel on the same CPUs. With all peers, one slow server of three makes the others look half as slow. Without the minimum, distance counts. |
+| What | The lateness of a timer, plus the round trips to the faster half of the peers, less each one's minimum. Of gateways and storage-only servers, [the group with the lower result](../bugs/PROMISE-421-starved-storage-withdraws-a-gateway.md) counts. | The timer alone misses the network stack, which was a tunnel on the same CPUs. With all peers, one slow server of three makes the others look half as slow. Without the minimum, distance counts. |
 | Which statistic | The root mean square of each 0.5 s, averaged over 8 s without the two worst | The mean. Stalls of 5 to 50 ms in a tenth of the time have a mean of 1.7 ms, like a busy loop, but set the p99. |
 | How it spreads | In the probes, one peer after another | The readiness announcements do not reach storage-only servers, and give a small cluster too few samples. |
 | Herding | The tolerance differs between gateways by up to a factor of 2. A replica counts as no faster than this gateway's reads on it. | |
+| Whether the others have room | The withdrawal is tried, and [reverted if it overloads them](../bugs/CRASH-304-withdrawal-overloads-the-others.md) | Predicting it: a gateway does not know its capacity under a CPU quota or on a starved host. |
 | How many withdraw | At most a third of a site, other unready gateways included | A fixed threshold removes all gateways when all are slow. |
 
 While no server's delay exceeds 1 ms, a gateway sends as few as 3 probes a second. At the full rate the probes broke the budget of `EpochCostTest`.

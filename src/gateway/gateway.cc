@@ -52,7 +52,8 @@ struct Gateway::Components {
   SequencerDiscovery discovery{context, follower};
   GatewayDirectory directory;
   CatchUpMonitor catch_up_monitor{context, view, directory};
-  DelayMonitor delay_monitor{context, view, directory, shared.server_delays};
+  DelayMonitor delay_monitor{context, view, directory, shared.server_delays,
+                             std::bind_front(&Components::fetch_request_counts, this)};
   bool is_stopping = false;
   absl::AnyInvocable<void(std::vector<std::string>&)> problem_reporter;
 
@@ -72,6 +73,16 @@ struct Gateway::Components {
     const std::span workers = std::span(shared.frontends).subspan(1);
     if (workers.empty()) return completion();
     visit_on_loops(context.loop, workers, visitor, std::move(completion));
+  }
+
+  void fetch_request_counts(absl::AnyInvocable<void(RequestCounts)> callback) {
+    const auto sum = std::make_shared<RequestCounts>();
+    visit_frontends(
+        [sum](const QueryFrontend& visited) {
+          sum->total_count += visited.get_request_counts().total_count;
+          sum->failure_count += visited.get_request_counts().failure_count;
+        },
+        [sum, callback = std::move(callback)]() mutable { callback(*sum); });
   }
 
   void fetch_bolt_routes(EventLoop& caller, absl::AnyInvocable<void(BoltRoutes)> callback) const {

@@ -69,6 +69,10 @@ SessionPtr QueryFrontend::create_session() { return std::make_shared<Session>();
 
 void QueryFrontend::close_session(Session& session) { session.mark_closed(); }
 
+bool QueryFrontend::may_refuse_requests() const {
+  return components_->coordinator.may_refuse_requests();
+}
+
 bool QueryFrontend::refuse_before_parsing(const Session& session) {
   return components_->coordinator.refuse_before_parsing(session);
 }
@@ -98,6 +102,10 @@ void QueryFrontend::announce_uncommitted_epoch(Epoch epoch, Task callback) {
 }
 
 std::uint64_t QueryFrontend::get_query_count() const { return components_->metrics.query_count; }
+
+const RequestCounts& QueryFrontend::get_request_counts() const {
+  return components_->coordinator.get_request_counts();
+}
 
 void QueryFrontend::collect_metrics(MetricSamples& samples, bool has_clients) const {
   const Components& parts = *components_;

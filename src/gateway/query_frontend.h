@@ -24,6 +24,7 @@ class ClusterView;
 class FreshnessMonitor;
 class QueryStatistics;
 class ReadDispatcher;
+struct RequestCounts;
 struct ServerReport;
 struct SharedGatewayState;
 
@@ -40,8 +41,11 @@ class QueryFrontend {
   static SessionPtr create_session();
   // The client has disconnected, so its long queries are cancelled.
   static void close_session(Session& session);
+  // While this is false, so is refuse_before_parsing.
+  bool may_refuse_requests() const;
   // True if the session's next request would be refused as kThrottled, assuming that its timeout
-  // is that of the last one. The caller then refuses it, which saves the cost of parsing it.
+  // is that of the last one and that it waits for no epoch. The caller then refuses it, which saves
+  // the cost of parsing it.
   bool refuse_before_parsing(const Session& session);
   void execute_queries(QueryRequest request, QueryCallback callback);
   // Ends the session's latest request with kCancelled, unless it has ended.
@@ -67,6 +71,7 @@ class QueryFrontend {
 
   ReadDispatcher& get_dispatcher();
   const FreshnessMonitor& get_freshness() const;
+  const RequestCounts& get_request_counts() const;
   // The front end receives every ServerReport, because it pings with them, and passes it on.
   void set_report_handler(absl::AnyInvocable<void(ServerId, ServerReport)> handler);
 

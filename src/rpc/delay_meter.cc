@@ -39,6 +39,10 @@ void DelayMeter::start_ticks(Task tick_handler) {
   schedule_tick(now);
 }
 
+void DelayMeter::record_round_trip(Duration delay, bool is_to_gateway) {
+  round_trips_[is_to_gateway].add_sample(delay);
+}
+
 void DelayMeter::schedule_tick(MonotonicTime now) {
   tick_time_ = now + kTickInterval;
   loop_.start_timer(kTickInterval, [this] { run_tick(); });
@@ -62,8 +66,10 @@ void DelayMeter::run_tick() {
 }
 
 void DelayMeter::finish_window() {
-  window_delays_.push_back(lateness_.take_root_mean_square() +
-                           round_trips_.take_root_mean_square());
+  Duration round_trip_delay = round_trips_.empty() ? Duration() : Duration::max();
+  for (auto& [is_to_gateway, window] : round_trips_)
+    round_trip_delay = std::min(round_trip_delay, window.take_root_mean_square());
+  window_delays_.push_back(lateness_.take_root_mean_square() + round_trip_delay);
   if (window_delays_.size() > kMaxWindowCount) window_delays_.pop_front();
   if (window_delays_.size() < kMinWindowCount) return;
   std::vector<Duration> delays(window_delays_.begin(), window_delays_.end());

@@ -4,7 +4,9 @@
 // Threads: the event loop's.
 #pragma once
 
+#include <cstdint>
 #include <deque>
+#include <map>
 #include <optional>
 
 #include "rpc/message_types.h"
@@ -15,6 +17,9 @@ namespace epochgraph {
 struct DelayReport {
   std::optional<Duration> delay;  // See DelayMeter::get_delay.
   bool is_withdrawn = false;      // The server is a gateway that is unready because of `delay`.
+  // Only of a gateway; see gateway/status/withdrawal_suspension.h.
+  bool is_overloaded = false;
+  std::uint32_t suspension_round = 0;
 };
 
 // Only gateways send it.
@@ -40,9 +45,11 @@ class DelayMeter {
   // Starts the timer whose lateness is measured, unless it runs. `tick_handler` may be empty.
   void start_ticks(Task tick_handler = {});
   // `delay` is the part of a round trip above the fastest one to that peer.
-  void record_round_trip(Duration delay) { round_trips_.add_sample(delay); }
+  void record_round_trip(Duration delay, bool is_to_gateway);
   // The root mean square of the timer's lateness plus that of the round trips, averaged over the
   // windows of the last 8 s. A single pause does not count. Empty during the first 4 s.
+  // Of the round trips to gateways and those to other servers, the less delayed ones count, because
+  // this machine delays both.
   std::optional<Duration> get_delay() const { return delay_; }
   // When a tick was last late by 5 ms or more.
   MonotonicTime get_last_stall_time() const { return last_stall_time_; }
@@ -68,7 +75,7 @@ class DelayMeter {
   MonotonicTime window_end_time_;
   MonotonicTime last_stall_time_;
   Window lateness_;
-  Window round_trips_;
+  std::map<bool, Window> round_trips_;  // By `is_to_gateway`.
   std::deque<Duration> window_delays_;
   std::optional<Duration> delay_;
 };

@@ -1,6 +1,7 @@
 #include "server/client_distributor.h"
 
 #include "base/metric_writer.h"
+#include "gateway/status/withdrawal_suspension.h"
 #include "io/descriptor_limit.h"
 #include "io/loop_visit.h"
 
@@ -85,7 +86,9 @@ void ClientDistributor::close_connections() {
 }
 
 void ClientDistributor::close_http_connections() {
-  post_to_all([](ClientServers& servers) { servers.http.close_connections(); });
+  post_to_all([](ClientServers& servers) {
+    servers.http.close_connections(WithdrawalSuspension::kMinConnectionAge);
+  });
 }
 
 void ClientDistributor::begin_drain() {

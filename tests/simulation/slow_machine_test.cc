@@ -1,6 +1,7 @@
 // Clients and reads leave the servers whose machines stall, as those of a starved host do.
 #include <gmock/gmock.h>
 
+#include "gateway/status/withdrawal_suspension.h"
 #include "model/schema_json.h"
 #include "rpc/read_messages.h"
 #include "tests/simulation/cluster_test_fixture.h"
@@ -100,6 +101,114 @@ TEST_F(SlowMachineTest, GatewayReturnsAfterItsDistanceHasGrown) {
   };
   run_for(30s);
   EXPECT_THAT(list_unready_gateways(), IsEmpty());
+}
+
+// Three gateways without storage, whose clients reconnect to a ready gateway. The simulation has no
+// CPU time, so a client above its gateway's `capacity` sends requests that time out.
+class SeparateGatewayTest : public SlowMachineTest {
+ protected:
+  SeparateGatewayTest() : SlowMachineTest({.gateway_count = 3}, {}) {
+    for (std::size_t index = 0; index < gateways.size(); ++index)
+      get_gateway(index).set_withdrawal_handler([this, index] { reconnect_clients(index); });
+    while (connection_count < 18) clients.push_back({connection_count++ % gateways.size()});
+  }
+
+  void reconnect_clients(std::size_t closing_index) {
+    ++handler_count;
+    const MonotonicTime now = get_gateway().get_loop().get_time();
+    for (Client& client : clients) {
+      if (client.gateway_index != closing_index ||
+          now - client.connect_time < WithdrawalSuspension::kMinConnectionAge) {
+        continue;
+      }
+      for (std::size_t attempt = 0; attempt < gateways.size(); ++attempt) {
+        client = {connection_count++ % gateways.size(), now};
+        if (get_gateway(client.gateway_index).check_readiness()) break;
+      }
+    }
+  }
+
+  // Returns the number of requests that exceeded a gateway's capacity.
+  int run_clients(Duration duration) {
+    int excess_count = 0;
+    for (; duration > Duration(); duration -= kStallPeriod) {
+      std::array<int, 3> request_counts{};
+      for (const Client& client : clients) {
+        QueryOptions options{.timeout = 200ms};
+        if (++request_counts[client.gateway_index] > capacity) {
+          options.min_epoch = Epoch(1'000'000);
+          ++excess_count;
+        }
+        get_gateway(client.gateway_index)
+            .get_frontend()
+            .execute_queries({{{"RETURN 1"}}, options}, [](auto) {});
+      }
+      run_with_stalls(kStallPeriod);
+    }
+    return excess_count;
+  }
+
+  struct Client {
+    std::size_t gateway_index = 0;
+    MonotonicTime connect_time;
+  };
+  std::vector<Client> clients;
+  std::size_t connection_count = 0;
+  int capacity = 7;
+  int handler_count = 0;
+};
+
+TEST_F(SeparateGatewayTest, WithdrawalThatOverloadsTheOthersIsReverted) {
+  stall_durations[gateways[0]] = 30ms;
+  EXPECT_GT(run_clients(10s), 0);
+  handler_count = 0;
+  for (int index = 0; index < 100; ++index) {
+    ASSERT_EQ(run_clients(kStallPeriod), 0) << index;
+    ASSERT_THAT(list_unready_gateways(), IsEmpty()) << index;
+  }
+  stall_durations.clear();
+  run_for(270s);
+  EXPECT_EQ(handler_count, 0);
+  stall_durations[gateways[0]] = 30ms;
+  run_with_stalls(25s);
+  EXPECT_THAT(list_unready_gateways(), ElementsAre(gateways[0]));
+}
+
+TEST_F(SeparateGatewayTest, ClientsSpreadAgainIfTheOverloadBeginsAfterTheReturn) {
+  capacity = 9;
+  stall_durations[gateways[0]] = 30ms;
+  run_clients(15s);
+  EXPECT_THAT(list_unready_gateways(), ElementsAre(gateways[0]));
+  stall_durations.clear();
+  EXPECT_EQ(run_clients(15s), 0);
+  capacity = 6;
+  EXPECT_GT(run_clients(6s), 0);
+  EXPECT_EQ(run_clients(5s), 0);
+}
+
+TEST_F(SeparateGatewayTest, LastingOverloadClosesConnectionsRarelyAndOnlyAfterAWithdrawal) {
+  capacity = 3;
+  run_clients(10s);
+  EXPECT_EQ(handler_count, 0);
+  stall_durations[gateways[0]] = 30ms;
+  run_clients(10s);
+  stall_durations.clear();
+  handler_count = 0;
+  run_clients(60s);
+  EXPECT_THAT(handler_count, testing::AnyOf(2 * 3, 3 * 3));
+}
+
+TEST_F(SeparateGatewayTest, StarvedStorageServersLeaveAllGatewaysReady) {
+  for (int round = 0; round < 10; ++round) {
+    for (const ServerDescriptor& server : cluster.get_topology().servers) {
+      if (server.is_storage) stall_durations[server.id] = 90ms;
+    }
+    for (int index = 0; index < 120; ++index) {
+      if (index == 20) stall_durations.clear();
+      run_with_stalls(kStallPeriod);
+      ASSERT_EQ(handler_count, 0) << round << " " << index;
+    }
+  }
 }
 
 class SlowReplicaTest : public SlowMachineTest {

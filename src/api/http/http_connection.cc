@@ -67,10 +67,11 @@ Error describe_parse_error(const boost::beast::error_code& error,
 }  // namespace
 
 HttpConnection::HttpConnection(HttpServerState& server, std::unique_ptr<Stream> stream,
-                               std::shared_ptr<HttpSession> session)
+                               std::shared_ptr<HttpSession> session, MonotonicTime accept_time)
     : server_(server),
       stream_(std::move(stream)),
       session_(std::move(session)),
+      accept_time_(accept_time),
       progress_time_(server.loop.get_iteration_time()) {
   stream_->set_handler(*this);
   stream_->limit_retained_buffers();
@@ -314,7 +315,7 @@ void HttpConnection::finish_transfer() {
   const HttpTransferHandler handler = std::exchange(transfer_handler_, nullptr);
   if (parser_ || !slots_.empty() || !is_transferable()) return update_flow_control();
   stream_->detach_from_loop();
-  DetachedHttpConnection detached{std::move(stream_), session_->export_state()};
+  DetachedHttpConnection detached{std::move(stream_), session_->export_state(), accept_time_};
   close_now();
   handler(std::move(detached));
 }

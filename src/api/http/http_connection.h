@@ -39,7 +39,7 @@ class HttpConnection final : public std::enable_shared_from_this<HttpConnection>
                              private StreamHandler {
  public:
   HttpConnection(HttpServerState& server, std::unique_ptr<Stream> stream,
-                 std::shared_ptr<HttpSession> session);
+                 std::shared_ptr<HttpSession> session, MonotonicTime accept_time);
 
   // Does nothing on a closed connection.
   void complete_request(std::uint64_t request_index, const HttpResponse& head,
@@ -65,6 +65,7 @@ class HttpConnection final : public std::enable_shared_from_this<HttpConnection>
   void close_if_expired(MonotonicTime now);
   // May destroy this object. Afterwards it never uses the server's state.
   void close_now();
+  MonotonicTime get_accept_time() const { return accept_time_; }
   MonotonicTime get_progress_time() const { return progress_time_; }
   bool is_open() const override { return stream_ != nullptr; }
   InputEndFlag get_input_end_flag() const override { return has_input_ended_; }
@@ -123,6 +124,7 @@ class HttpConnection final : public std::enable_shared_from_this<HttpConnection>
   bool is_paused_ = false;
   bool is_paused_by_handler_ = false;
   const std::shared_ptr<std::atomic<bool>> has_input_ended_ = std::make_shared<std::atomic<bool>>();
+  const MonotonicTime accept_time_;
   MonotonicTime progress_time_;
   std::optional<std::uint64_t> blocking_index_;  // The unanswered request of pause_until_response.
 

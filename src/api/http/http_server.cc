@@ -96,13 +96,14 @@ void HttpServer::adopt_connection(DetachedHttpConnection connection) {
   ++state_->adopted_connection_count;
   session->import_state(connection.session_state);
   connection.stream->attach_to_loop(state_->loop);
-  add_connection(std::move(connection.stream), std::move(session));
+  add_connection(std::move(connection.stream), std::move(session), connection.accept_time);
 }
 
 HttpConnection& HttpServer::add_connection(std::unique_ptr<Stream> stream,
-                                           std::shared_ptr<HttpSession> session) {
+                                           std::shared_ptr<HttpSession> session,
+                                           MonotonicTime accept_time) {
   const auto connection =
-      std::make_shared<HttpConnection>(*state_, std::move(stream), std::move(session));
+      std::make_shared<HttpConnection>(*state_, std::move(stream), std::move(session), accept_time);
   state_->connections[connection.get()] = connection;
   state_->connection_count.add_amount(1);
   return *connection;
@@ -110,8 +111,11 @@ HttpConnection& HttpServer::add_connection(std::unique_ptr<Stream> stream,
 
 void HttpServer::begin_drain() { state_->is_draining = true; }
 
-void HttpServer::close_connections() {
-  for (const auto& [key, connection] : state_->connections) connection->begin_drain();
+void HttpServer::close_connections(Duration min_age) {
+  const MonotonicTime now = state_->loop.get_time();
+  for (const auto& [key, connection] : state_->connections) {
+    if (now - connection->get_accept_time() >= min_age) connection->begin_drain();
+  }
 }
 
 bool HttpServer::has_unfinished_requests() const {
@@ -128,7 +132,8 @@ void HttpServer::accept_connection(std::unique_ptr<Stream> stream) {
   std::shared_ptr<HttpSession> session = session_factory_();
   if (is_admitted && !session->is_authenticated())
     stream->allow_eviction(state_->unauthenticated_sockets);
-  HttpConnection& connection = add_connection(std::move(stream), std::move(session));
+  HttpConnection& connection =
+      add_connection(std::move(stream), std::move(session), state_->loop.get_iteration_time());
   if (!is_admitted) {
     connection.fail_request(make_error(ErrorCode::kUnavailable,
                                        "this gateway has reached max_connections ({})",

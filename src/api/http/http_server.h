@@ -106,6 +106,7 @@ class HttpSession {
 struct DetachedHttpConnection {
   std::unique_ptr<Stream> stream;
   std::uint64_t session_state = 0;
+  MonotonicTime accept_time;
 };
 using HttpTransferHandler = std::function<void(DetachedHttpConnection)>;
 
@@ -133,15 +134,15 @@ class HttpServer {
 
   // Each further request is the last of its connection, and its response has `Connection: close`.
   void begin_drain();
-  // The same, but only for the connections that are open now.
-  void close_connections();
+  // The same, but only for the connections that have been open for `min_age`.
+  void close_connections(Duration min_age = {});
   // True while a request is partly received, is running, or has an unsent response.
   bool has_unfinished_requests() const;
   void collect_metrics(MetricSamples& samples) const;
 
  private:
   HttpConnection& add_connection(std::unique_ptr<Stream> stream,
-                                 std::shared_ptr<HttpSession> session);
+                                 std::shared_ptr<HttpSession> session, MonotonicTime accept_time);
   void close_expired_connections();
 
   std::unique_ptr<HttpServerState> state_;

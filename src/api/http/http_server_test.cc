@@ -125,6 +125,17 @@ TEST_F(HttpServerTest, DrainFinishesRunningRequestsAndExecutesNoneAfterTheLast) 
   EXPECT_FALSE(server_->has_unfinished_requests());
 }
 
+TEST_F(HttpServerTest, ClosesOnlyConnectionsOfTheMinimumAge) {
+  send_bytes("GET /first HTTP/1.1\r\n\r\n");
+  read_until("/first");
+  server_->close_connections(1h);
+  send_bytes("GET /second HTTP/1.1\r\n\r\n");
+  ASSERT_THAT(read_until("/second"), testing::Not(ContainsRegex("Connection: close")));
+  server_->close_connections(1ns);
+  send_bytes("GET /third HTTP/1.1\r\n\r\n");
+  EXPECT_THAT(read_until_closed(), ContainsRegex("Connection: close.*/third"));
+}
+
 TEST_F(HttpServerTest, ResumesAfterResponsesLargerThanTheOutputLimit) {
   for (int count = 0; count < 8; ++count) send_bytes("GET /hold HTTP/1.1\r\n\r\n");
   send_bytes("GET /last HTTP/1.1\r\nConnection: close\r\n\r\n");

@@ -10,6 +10,7 @@
 #include "gateway/query/overload_margin.h"
 #include "gateway/query/pending_request.h"
 #include "gateway/query/query_admission.h"
+#include "gateway/query/request_counts.h"
 #include "gateway/query/session.h"
 #include "gateway/query/slow_query_log.h"
 #include "gateway/query/statement_runner.h"
@@ -26,12 +27,16 @@ class QueryCoordinator {
                    const MemoryBudget& memory, QueryMetrics& metrics);
 
   void set_statement_observer(StatementObserver observer) { observer_ = std::move(observer); }
+  bool may_refuse_requests() {
+    return runner_.get_queued_count() > 0 || runner_.get_load_shedder().is_active();
+  }
   bool refuse_before_parsing(const Session& session);
   void execute_queries(QueryRequest& input, QueryCallback& callback);
   std::vector<RunningQuery> list_queries() const;
   bool cancel_query(std::uint64_t id);
   void interrupt_query(const Session& session);
   void write_metrics(MetricWriter& writer) const;
+  const RequestCounts& get_request_counts() const { return request_counts_; }
 
  private:
   using Request = PendingRequest;
@@ -90,6 +95,7 @@ class QueryCoordinator {
   const ReadDispatcher& dispatcher_;
   UncommittedEpoch& uncommitted_epoch_;
   QueryMetrics& metrics_;
+  RequestCounts request_counts_;
   PlanCache plan_cache_;
   PlanCompiler compiler_{loop_, plan_cache_};
   StatementRunner runner_;

@@ -27,6 +27,12 @@ constexpr Duration kMaxHandlerInterval = 64s;
 constexpr Duration kMinDistancePeriod = 10s;
 constexpr int kMinDistanceRoundTripCount = 32;
 
+// The margin covers the change of a peer's delay until the next update.
+Duration compute_median_with_margin(std::vector<Duration> delays) {
+  std::ranges::sort(delays);
+  return delays.empty() ? Duration::max() : delays[(delays.size() - 1) / 2] * 9 / 8;
+}
+
 }  // namespace
 
 Duration DelayMonitor::PeerDistance::record_round_trip(Duration round_trip, MonotonicTime now) {
@@ -40,8 +46,13 @@ Duration DelayMonitor::PeerDistance::record_round_trip(Duration round_trip, Mono
 }
 
 DelayMonitor::DelayMonitor(const ServerContext& context, ClusterView& view,
-                           const GatewayDirectory& directory, SharedServerDelays& shared_delays)
-    : context_(context), view_(view), directory_(directory), shared_delays_(shared_delays) {
+                           const GatewayDirectory& directory, SharedServerDelays& shared_delays,
+                           RequestCountFetcher fetch_request_counts)
+    : context_(context),
+      view_(view),
+      directory_(directory),
+      shared_delays_(shared_delays),
+      fetch_request_counts_(std::move(fetch_request_counts)) {
   Messenger& messenger = context.messenger;
   messenger.register_handler<DelayProbe>([this](ServerId sender, const DelayProbe& probe) {
     record_report(sender, probe.report);
@@ -58,6 +69,12 @@ DelayMonitor::DelayMonitor(const ServerContext& context, ClusterView& view,
   view.add_listener([this] {
     if (view_.get_timeline().get_newest_catalog() != catalog_) update_peers();
   });
+}
+
+DelayReport DelayMonitor::make_report() const {
+  return {meter_.get_delay(), is_withdrawn_,
+          overload_meter_.is_overloaded(context_.loop.get_iteration_time()),
+          suspension_.get_round()};
 }
 
 void DelayMonitor::update_peers() {
@@ -82,6 +99,7 @@ DelayMonitor::Peer* DelayMonitor::record_report(ServerId sender, const DelayRepo
   const auto entry = peers_.find(sender);
   if (entry == peers_.end()) return nullptr;
   entry->second.report = report;
+  suspension_.record_round(report.suspension_round);
   entry->second.receive_time = context_.loop.get_iteration_time();
   return &entry->second;
 }
@@ -93,8 +111,9 @@ void DelayMonitor::handle_reply(ServerId sender, const DelayProbeReply& reply) {
   const Duration round_trip = now - *std::exchange(peer->probe_time, {});
   const Duration distance = peer->distance.record_round_trip(round_trip, now);
   // A round trip to one of the slower peers shows mostly that peer's delay.
-  if (reply.report.delay.value_or(Duration()) <= median_peer_delay_)
-    meter_.record_round_trip(round_trip - distance);
+  const Duration median_delay = peer->is_gateway ? median_gateway_delay_ : median_storage_delay_;
+  if (reply.report.delay.value_or(Duration()) <= median_delay)
+    meter_.record_round_trip(round_trip - distance, peer->is_gateway);
 }
 
 void DelayMonitor::run_tick() {
@@ -103,6 +122,7 @@ void DelayMonitor::run_tick() {
     next_update_time_ = now + kUpdateInterval;
     expire_reports(now);
     publish_delays();
+    measure_overload(now);
     update_withdrawal(now);
   }
   send_probe(context_.loop.get_time());
@@ -117,7 +137,9 @@ void DelayMonitor::send_probe(MonotonicTime now) {
   if (peers_.empty()) return;
   // A window with only one or two round trips would distort the delay for as long as it counts.
   const bool is_quiet = is_site_quiet_ && now - meter_.get_last_stall_time() > kStallProbeDuration;
-  if (is_quiet && now - last_probe_time_ < compute_quiet_probe_interval()) return;
+  // The gateways must join a round of a suspension at nearly the same time.
+  const bool is_urgent = suspension_.is_active(now) || overload_meter_.is_overloaded(now);
+  if (is_quiet && !is_urgent && now - last_probe_time_ < compute_quiet_probe_interval()) return;
   last_probe_time_ = now;
   auto entry = peers_.upper_bound(last_probed_server_);
   if (entry == peers_.end()) entry = peers_.begin();
@@ -138,27 +160,42 @@ void DelayMonitor::expire_reports(MonotonicTime now) {
 
 void DelayMonitor::publish_delays() {
   ServerDelays server_delays;
-  std::vector<Duration> delays;
+  std::vector<Duration> gateway_delays;
+  std::vector<Duration> storage_delays;
   for (const auto& [server, peer] : peers_) {
     if (!peer.report.delay) continue;
     server_delays[server] = *peer.report.delay;
-    delays.push_back(*peer.report.delay);
+    (peer.is_gateway ? gateway_delays : storage_delays).push_back(*peer.report.delay);
   }
   if (const auto delay = get_delay()) server_delays[context_.server_id] = *delay;
   is_site_quiet_ = std::ranges::all_of(
       server_delays, [](const auto& entry) { return entry.second <= kMaxQuietDelay; });
   shared_delays_.publish_delays(std::move(server_delays));
-  std::ranges::sort(delays);
-  // The margin covers the change of that peer's delay until the next update.
-  median_peer_delay_ = delays.empty() ? Duration::max() : delays[(delays.size() - 1) / 2] * 9 / 8;
+  median_gateway_delay_ = compute_median_with_margin(std::move(gateway_delays));
+  median_storage_delay_ = compute_median_with_margin(std::move(storage_delays));
+}
+
+void DelayMonitor::measure_overload(MonotonicTime now) {
+  if (!suspension_.needs_overload_reports(now)) {
+    overload_meter_ = {};
+  } else if (now >= next_fetch_time_) {
+    next_fetch_time_ = MonotonicTime::max();
+    fetch_request_counts_([this, now](const RequestCounts& counts) {
+      next_fetch_time_ = now + OverloadMeter::kWindowDuration;
+      overload_meter_.record_counts(counts, context_.loop.get_time());
+    });
+  }
 }
 
 void DelayMonitor::update_withdrawal(MonotonicTime now) {
-  std::vector<GatewayState> gateways;
+  std::vector<GatewayState> gateways{{make_report(), /*is_ready=*/true}};
   for (const auto& [server, peer] : peers_) {
     if (peer.is_gateway) gateways.push_back({peer.report, directory_.is_peer_ready(server)});
   }
-  if (should_withdraw(make_report(), gateways) != is_withdrawn_) {
+  if (suspension_.update_state(gateways, now) && withdrawal_handler_) withdrawal_handler_();
+  const bool is_suspended = suspension_.is_active(now);
+  if ((!is_suspended && should_withdraw(make_report(), std::span(gateways).subspan(1))) !=
+      is_withdrawn_) {
     is_withdrawn_ = !is_withdrawn_;
     next_handler_time_ = now;
     handler_interval_ = kMinHandlerInterval;

@@ -10,20 +10,26 @@
 
 #include "gateway/query/server_delays.h"
 #include "gateway/status/gateway_directory.h"
+#include "gateway/status/overload_meter.h"
+#include "gateway/status/withdrawal_suspension.h"
 #include "rpc/delay_meter.h"
 
 namespace epochgraph {
 
 class DelayMonitor {
  public:
-  // The arguments outlive this object.
+  // Passes the counts of all front ends to its argument, on the event loop.
+  using RequestCountFetcher = absl::AnyInvocable<void(absl::AnyInvocable<void(RequestCounts)>)>;
+
+  // The referenced arguments outlive this object.
   DelayMonitor(const ServerContext& context, ClusterView& view, const GatewayDirectory& directory,
-               SharedServerDelays& shared_delays);
+               SharedServerDelays& shared_delays, RequestCountFetcher fetch_request_counts);
 
   std::optional<Duration> get_delay() const { return meter_.get_delay(); }
   // See withdrawal_rule.h.
   bool is_withdrawn() const { return is_withdrawn_; }
   // `handler` runs when the gateway withdraws, and then at growing intervals until it returns.
+  // It also runs once in each round of a WithdrawalSuspension.
   void set_withdrawal_handler(Task handler) { withdrawal_handler_ = std::move(handler); }
 
  private:
@@ -48,7 +54,7 @@ class DelayMonitor {
     PeerDistance distance;
   };
 
-  DelayReport make_report() const { return {meter_.get_delay(), is_withdrawn_}; }
+  DelayReport make_report() const;
   void update_peers();
   // Returns null if `sender` is no peer.
   Peer* record_report(ServerId sender, const DelayReport& report);
@@ -58,6 +64,7 @@ class DelayMonitor {
   void send_probe(MonotonicTime now);
   void expire_reports(MonotonicTime now);
   void publish_delays();
+  void measure_overload(MonotonicTime now);
   void update_withdrawal(MonotonicTime now);
 
   const ServerContext& context_;
@@ -68,11 +75,16 @@ class DelayMonitor {
   CatalogPtr catalog_;
   std::map<ServerId, Peer> peers_;
   ServerId last_probed_server_ = context_.server_id;
-  Duration median_peer_delay_ = Duration::max();
+  Duration median_gateway_delay_ = Duration::max();
+  Duration median_storage_delay_ = Duration::max();  // Of the other peers.
   bool is_site_quiet_ = true;  // No known delay is long enough to affect a decision.
   MonotonicTime last_probe_time_;
   MonotonicTime next_update_time_;
   bool is_withdrawn_ = false;
+  WithdrawalSuspension suspension_;
+  RequestCountFetcher fetch_request_counts_;
+  OverloadMeter overload_meter_;
+  MonotonicTime next_fetch_time_;  // The maximum during a fetch.
   Task withdrawal_handler_;
   MonotonicTime next_handler_time_;
   Duration handler_interval_{};

@@ -40,4 +40,15 @@ bool should_withdraw(const DelayReport& own_report, std::span<const GatewayState
          compute_excess_threshold(*median) / (own_report.is_withdrawn ? 3 : 1);
 }
 
+bool is_site_overloaded(std::span<const GatewayState> gateways) {
+  int ready_count = 0;
+  int overloaded_count = 0;
+  for (const auto& [report, is_ready] : gateways) {
+    if (!is_ready || report.is_withdrawn) continue;
+    ++ready_count;
+    if (report.is_overloaded) ++overloaded_count;
+  }
+  return overloaded_count > 0 && 2 * overloaded_count >= ready_count;
+}
+
 }  // namespace epochgraph

@@ -21,4 +21,8 @@ struct GatewayState {
 // for any reason. The slowest ones have precedence.
 bool should_withdraw(const DelayReport& own_report, std::span<const GatewayState> other_gateways);
 
+// Whether at least half of the ready ones among all `gateways` of a site are overloaded. A single
+// slow machine of three is no overload of the site.
+bool is_site_overloaded(std::span<const GatewayState> gateways);
+
 }  // namespace epochgraph

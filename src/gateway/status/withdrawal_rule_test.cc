@@ -72,5 +72,16 @@ TEST_F(WithdrawalRuleTest, CountsSilentAndUnreadyGateways) {
   EXPECT_FALSE(should_withdraw({50ms}, {}));
 }
 
+TEST(SiteOverloadTest, NeedsHalfOfTheReadyGateways) {
+  const GatewayState healthy{{1ms}, true};
+  const GatewayState overloaded{{.delay = 1ms, .is_overloaded = true}, true};
+  const GatewayState withdrawn{{.delay = 50ms, .is_withdrawn = true, .is_overloaded = true}, true};
+  EXPECT_FALSE(is_site_overloaded(std::array{overloaded, healthy, healthy}));
+  EXPECT_FALSE(is_site_overloaded(std::array{withdrawn, healthy, healthy}));
+  EXPECT_FALSE(is_site_overloaded(std::array{withdrawn}));
+  EXPECT_TRUE(is_site_overloaded(std::array{withdrawn, overloaded, healthy}));
+  EXPECT_TRUE(is_site_overloaded(std::array{healthy, overloaded, overloaded}));
+}
+
 }  // namespace
 }  // namespace epochgraph

@@ -77,5 +77,13 @@ TEST(PeekTimeoutTest, FindsTheTimeoutOfAnUnparsedRequest) {
   EXPECT_EQ(peek_timeout(R"({"params": {"timeout_ms": 50}, "timeout_ms": 900})"), std::nullopt);
 }
 
+TEST(EpochWaitFieldTest, FindsEachFieldInAnUnparsedRequest) {
+  EXPECT_TRUE(may_have_epoch_wait_field(R"({"query_set": "s", "events" : {}})"));
+  EXPECT_TRUE(may_have_epoch_wait_field(R"({"query_set": "s", "\u0065vents": {}})"));
+  EXPECT_TRUE(may_have_epoch_wait_field(R"({"query": "RETURN 1", "min_epoch": 7})"));
+  EXPECT_TRUE(may_have_epoch_wait_field(R"({"query": "RETURN 1", "min_positions": {"s": 7}})"));
+  EXPECT_FALSE(may_have_epoch_wait_field(R"({"query": "RETURN $min_amount AS events"})"));
+}
+
 }  // namespace
 }  // namespace epochgraph

@@ -153,6 +153,15 @@ std::optional<Duration> peek_timeout(std::string_view body) {
   return std::chrono::milliseconds(timeout_ms);
 }
 
+bool may_have_epoch_wait_field(std::string_view body) {
+  // A key may be written with a Unicode escape.
+  constexpr std::array<std::string_view, 4> kPatterns = {R"("events")", R"("min_epoch")",
+                                                         R"("min_positions")", R"(\u00)"};
+  return std::ranges::any_of(kPatterns, [body](std::string_view pattern) {
+    return body.find(pattern) != std::string_view::npos;
+  });
+}
+
 Result<QuerySet> parse_query_set_json(std::string_view body) {
   static constexpr JsonFields<1>::Names kNames = {"queries"};
   simdjson::dom::parser parser;

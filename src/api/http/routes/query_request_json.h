@@ -15,6 +15,8 @@ namespace epochgraph {
 
 // The `timeout_ms` of an unparsed request, if a search of its text determines it.
 std::optional<Duration> peek_timeout(std::string_view body);
+// False only if an unparsed request has no field that makes it wait for an epoch.
+bool may_have_epoch_wait_field(std::string_view body);
 
 // Parses the body of PUT /v1/query-sets/{name}. Fails with kInvalidRequest.
 Result<QuerySet> parse_query_set_json(std::string_view body);

@@ -101,8 +101,9 @@ class QueryHandler {
 
   void handle_request(RouteCall& call, HttpResponder responder, bool is_batch) {
     // The refusal goes by the timeout of the connection's previous request.
-    if (call.request.body.size() <= kMaxInlineParseBytes &&
+    if (frontend_.may_refuse_requests() && call.request.body.size() <= kMaxInlineParseBytes &&
         peek_timeout(call.request.body) == call.session->get_last_timeout() &&
+        !may_have_epoch_wait_field(call.request.body) &&
         frontend_.refuse_before_parsing(*call.session)) {
       return responder.send_response(overload_response_);
     }
