@@ -205,6 +205,7 @@ Some commit ids [no longer resolve](design/unreleased-work.md#commit-ids-that-no
 - [Tests that could not fail, and the disk space of CI](design/stricter-tests.md)
 - [A check of the fixes of sequencers and storage nodes](design/core-fixes-check.md)
 - [A check of compressed fetches, source priorities and upgraded imports](design/connector-check.md)
+- [A check of the fixes of aggregates, clocks and sessions](design/aggregates-and-clocks-check.md)
 
 ## Bugs
 
@@ -590,6 +591,7 @@ One entry for each bug: who found it, its cause, the fix and its test. The READM
 - [CRASH-300: load shedding outlasted the fault that started it](bugs/CRASH-300-shedding-outlasts-a-fault.md)
 - [CRASH-302: waiting checkouts made a gateway refuse plain reads](bugs/CRASH-302-waiting-checkouts-refuse-reads.md)
 - [CRASH-303: the throughput of expensive queries collapsed under overload](bugs/CRASH-303-expensive-queries-collapse.md)
+- [CRASH-304: a withdrawal left the other gateways overloaded](bugs/CRASH-304-withdrawal-overloads-the-others.md)
 - [CRASH-310: a set's aggregates that do not fit count as built](bugs/CRASH-310-aggregates-that-do-not-fit.md)
 - [CRASH-311: no aggregate is built while closing is stalled](bugs/CRASH-311-no-aggregate-builds-in-a-stall.md)
 - [CRASH-312: queries outside any query set stop all upserts](bugs/CRASH-312-other-queries-stop-upserts.md)
@@ -778,6 +780,8 @@ One entry for each bug: who found it, its cause, the fix and its test. The READM
 - [PROMISE-366: a `PUT` with a short timeout replaces a set although nothing is built](bugs/PROMISE-366-short-put-stores-an-unbuilt-set.md)
 - [PROMISE-380: workers polled under their own load, and checkouts were slower than in 0.3.0](bugs/PROMISE-380-polling-under-the-own-load.md)
 - [PROMISE-411: throttled checkouts get retries and deletes refused at the gateway](bugs/PROMISE-411-gateway-throttles-retries.md)
+- [PROMISE-420: load shedding refused requests that wait for an epoch](bugs/PROMISE-420-shedding-refuses-exempt-requests.md)
+- [PROMISE-421: starved storage servers withdrew a healthy gateway](bugs/PROMISE-421-starved-storage-withdraws-a-gateway.md)
 - [R1: `backup recover` accepted a majority of old disks](bugs/R1-recovery-from-old-disks.md)
 - [R2: a small step of most clocks removed edges early](bugs/R2-small-clock-step-removes-edges.md)
 - [R5: a data row was skipped as a title](bugs/R5-title-that-is-a-row.md)
