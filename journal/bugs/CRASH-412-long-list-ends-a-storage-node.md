@@ -7,8 +7,11 @@
 **Cause.** Each sub-request decodes its own copy of the list and builds a hash set of it, about 3 MiB together. Neither was charged; the queues count only the encoded bytes.
 When the set's allocation failed, Abseil left it inconsistent, and its destructor crashed.
 
-**Fix.** A decoded value or a hash set above 256 KiB needs spare memory. With lists of 7,000 to 400,000 integers, the node then stayed below 473 MiB.
+**Fix.** These need spare memory: a decoded value or a hash set above 256 KiB; a payload above 64 KiB, on arrival; a backlog beyond 1 MiB; and a read above 2 KiB that would wait behind eight others.
+The node then survived 10 of 10 runs of twelve clients, with lists of 1,500 to 60,000 integers and limits of 256 and 512 MiB.
 
-**Cost.** On a node that is low on memory, such a query fails. Smaller values are still bounded only by the lengths of the queues.
+**Failed attempts.** With only the first charge, the node aborted in 4 of 4 runs at 256 MiB, and with the backlog's too in 1 of 4. Without the last charge, lists of 7,000 and 15,000 integers still ended it.
 
-**Test.** `tests/cluster/memory/test_parameter_memory.py`.
+**Cost.** On a node that is low on memory, such a query fails.
+
+**Test.** `tests/cluster/memory/test_parameter_memory.py` sends one request. It passes with the first charge alone; the others were checked only by those runs.

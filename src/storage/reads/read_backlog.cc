@@ -1,6 +1,14 @@
 #include "storage/reads/read_backlog.h"
 
+#include "base/query_isolation.h"
+
 namespace epochgraph::storage {
+namespace {
+
+// Every event loop has a backlog, so their limits together may exceed the process's memory.
+constexpr std::size_t kMaxUnchargedBytes = 1 << 20;
+
+}  // namespace
 
 bool ReadBacklog::try_push_read(const AcceptedRead& read) {
   const std::pair id(read.sender, read.request.request_id);
@@ -11,6 +19,10 @@ bool ReadBacklog::try_push_read(const AcceptedRead& read) {
   const bool is_new = entry == queues_.end();
   if (read_count_ + (is_new ? 0 : entry->second.reads.size()) >= kMaxReadCount ||
       payload_bytes_ + (is_new ? 0 : entry->second.payload_bytes) >= kMaxPayloadBytes) {
+    return false;
+  }
+  if (payload_bytes_ > kMaxUnchargedBytes &&
+      !run_isolated([&] { require_spare_memory(payload.size()); })) {
     return false;
   }
   if (is_new) {

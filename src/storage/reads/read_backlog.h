@@ -35,8 +35,9 @@ class ReadBacklog {
   // `turn_work` is the work after which the next query text takes its turn.
   explicit ReadBacklog(WorkBudget turn_work) : turn_work_(turn_work) {}
 
-  // Copies the payload. Returns false if the backlog is full. One query text may fill at most half
-  // of the space that the others leave. A repetition of a read that is still here adds nothing.
+  // Copies the payload. Returns false if the backlog is full, or memory is short. One query text
+  // may fill at most half of the space that the others leave. A repetition of a read that is still
+  // here adds nothing.
   bool try_push_read(const AcceptedRead& read);
   // Removes the oldest read of the query text whose turn it is. Returns nullopt if that read was
   // cancelled. Requires !is_empty().

@@ -29,6 +29,22 @@ bool can_join_batch(const ReadRequest& request) {
          request.payload.size() <= kMaxBatchedPayloadBytes;
 }
 
+// A payload is copied and decoded before any other check. Its values take about four times its
+// size.
+Status check_payload_memory(std::size_t payload_bytes) {
+  constexpr std::size_t kDecodingFactor = 4;
+  if (kDecodingFactor * payload_bytes <= kMemoryGrantBytes) return {};
+  RETURN_IF_ERROR(check_message_memory(payload_bytes));
+  return run_isolated([&] { require_spare_memory(payload_bytes); });
+}
+
+// Each read may use its grant without a check, so only a few large ones wait without spare memory.
+bool has_memory_to_wait(std::size_t payload_bytes, std::size_t waiting_count) {
+  constexpr std::size_t kMaxUnchargedCount = 8;
+  return payload_bytes <= kMaxBatchedPayloadBytes || waiting_count < kMaxUnchargedCount ||
+         run_isolated([] { require_spare_memory(kMemoryGrantBytes); }).is_ok();
+}
+
 // The caller has pinned `epoch`, which keeps the snapshot's timestamp and catalog valid.
 // Returns nothing while a writer has the latch.
 std::optional<Result<Snapshot>> try_open_snapshot(const Partition& partition, Epoch epoch) {
@@ -78,7 +94,7 @@ AcceptedRead ReadService::accept_read(ServerId sender, const ReadRequest& reques
 }
 
 void ReadService::admit_single_read(const AcceptedRead& read) {
-  if (const Status status = check_message_memory(read.request.payload.size()); !status) {
+  if (const Status status = check_payload_memory(read.request.payload.size()); !status) {
     return replier_.send_error(read, ReadStatus::kQueryError, status.get_error());
   }
   if (!try_admit_read(read)) hold_read(read);
@@ -306,7 +322,8 @@ bool ReadService::wait_for_plan(const AcceptedRead& read, const CatalogPtr& cata
 
 void ReadService::hold_read(const AcceptedRead& read) {
   if ((read.request.is_branch() && read.request.priority == ReadPriority::kInteractive) ||
-      held_reads_.size() >= kMaxHeldReads || held_bytes_ >= kMaxHeldBytes) {
+      held_reads_.size() >= kMaxHeldReads || held_bytes_ >= kMaxHeldBytes ||
+      !has_memory_to_wait(read.request.payload.size(), held_reads_.size())) {
     replier_.send_refusal(read, ReadStatus::kNotYetApplied);
     return;
   }
@@ -385,7 +402,8 @@ void ReadService::queue_execution(ExecutionPtr execution) {
     execution->detach_read();
     return suspend_read(std::move(execution));
   }
-  if (!scheduler_.has_capacity_for(*execution)) {
+  if (!scheduler_.has_capacity_for(*execution) ||
+      !has_memory_to_wait(execution->get_payload_bytes(), scheduler_.get_read_count())) {
     return finish_execution(std::move(execution), ReadStatus::kOverloaded);
   }
   ++metrics_.background_read_count;
