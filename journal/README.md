@@ -206,6 +206,7 @@ Some commit ids [no longer resolve](design/unreleased-work.md#commit-ids-that-no
 - [A check of the fixes of sequencers and storage nodes](design/core-fixes-check.md)
 - [A check of compressed fetches, source priorities and upgraded imports](design/connector-check.md)
 - [A check of the fixes of aggregates, clocks and sessions](design/aggregates-and-clocks-check.md)
+- [A check of the fixes of checkouts, queries and gateways](design/check-of-checkouts-and-queries.md)
 
 ## Bugs
 
