@@ -797,6 +797,8 @@ One entry for each bug: who found it, its cause, the fix and its test. The READM
 - [R17: the largest hub's partition throttles ingestion at three sites (open)](bugs/R17-largest-hub-throttles-ingestion.md)
 - [R19: a paused partition stops acknowledgements and ages default reads (open)](bugs/R19-paused-partition-ages-default-reads.md)
 - [R20: a returned site was ready before its replicas](bugs/R20-returned-site-is-ready-too-early.md)
+- [R21: a majority of a partition's replicas waits for memory](bugs/R21-majority-waits-for-memory.md)
+- [R22: uncharged allocations can end a server at its memory limit](bugs/R22-uncharged-allocations.md)
 - [R23: one fetch of a highly compressed topic exhausts a gateway's memory](bugs/R23-compressed-fetch.md)
 - [R24: a regular expression keeps a thread for up to a minute after its timeout](bugs/R24-match-outlasts-its-timeout.md)
 - [R26: a trimmed log stranded a committed bulk load](bugs/R26-load-stranded-by-a-trimmed-log.md)
