@@ -67,5 +67,5 @@ Single runs of `c44e3742` on 32 cores, shared with three brokers, the registry a
   A run of 15 s ended in a stall of 1.4 s, and so averaged 375,000/s. That resembles the stall at the end of a broker's log segment.
 - **Kills:** `--profile checkout --scale 0.1 --kafka --kafka-format avro --query-rate 3000 --event-rate 250000 --seconds 40 --fault kill-consumer+broker+registry`.
   None of 43,891 checked answers was wrong, and no event was lost or repeated. Staleness reached 13.8 s, and 41% of the checkouts failed, most with `STALE_SNAPSHOT`.
-  The source had not caught up by the end, because a second stall of several seconds began 17 s after the restarts; gateways then reached no leader with a quorum. Its cause was not examined.
+  The source had not caught up by the end, because a second stall of several seconds began 17 s after the restarts; gateways then reached no leader with a quorum. The [likely cause](../bugs/R18-second-stall-after-kafka-faults.md) is the end of the brokers' log segment.
 - **Files:** `scripts/bench-import --runs 1` took 5.13 s for the CSV file. Parquet took 4.55 and 4.65 s as pyarrow and DuckDB write it, and 4.04 and 5.00 s with one row group.
