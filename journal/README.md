@@ -207,6 +207,7 @@ Some commit ids [no longer resolve](design/unreleased-work.md#commit-ids-that-no
 - [A check of compressed fetches, source priorities and upgraded imports](design/connector-check.md)
 - [A check of the fixes of aggregates, clocks and sessions](design/aggregates-and-clocks-check.md)
 - [A check of the fixes of checkouts, queries and gateways](design/check-of-checkouts-and-queries.md)
+- [Checking the recovery from outages](design/recovery-check.md)
 
 ## Bugs
 
@@ -795,6 +796,7 @@ One entry for each bug: who found it, its cause, the fix and its test. The READM
 - [R13: an `--id-from` key that two shards shared merged two edges](bugs/R13-key-of-two-shards.md)
 - [R14: only the gateway checked `if_version`](bugs/R14-if-version-at-the-leader.md)
 - [R17: the largest hub's partition throttles ingestion at three sites (open)](bugs/R17-largest-hub-throttles-ingestion.md)
+- [R18: a second stall after the consumer, a broker and the registry were killed](bugs/R18-second-stall-after-kafka-faults.md)
 - [R19: a paused partition stops acknowledgements and ages default reads (open)](bugs/R19-paused-partition-ages-default-reads.md)
 - [R20: a returned site was ready before its replicas](bugs/R20-returned-site-is-ready-too-early.md)
 - [R21: a majority of a partition's replicas waits for memory](bugs/R21-majority-waits-for-memory.md)

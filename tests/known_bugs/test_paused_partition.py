@@ -7,7 +7,7 @@ from harness.cluster import Cluster
 from harness.markers import BugIsPresent, expect_bug
 
 
-@expect_bug("paused partition")
+@expect_bug("R19")
 def test_queries_that_read_no_paused_partition_stay_fresh_and_closed(
     start_cluster: Callable[..., Cluster],
 ) -> None:
