@@ -6,6 +6,8 @@
 #include <random>
 #include <thread>
 
+#include "io/pool_thread.h"
+
 namespace epochgraph {
 namespace {
 
@@ -14,7 +16,7 @@ class SystemThread final : public Thread {
   explicit SystemThread(Task work) : thread_(std::move(work)) {}
 
  private:
-  std::jthread thread_;
+  PoolThread thread_;
 };
 
 class SystemConditionVariable final : public ConditionVariable {

@@ -1,11 +1,17 @@
-"""A Kafka source's memory does not depend on the topic's compression ratio."""
+"""A Kafka source's memory stays within its gateway's limits."""
 
 import gzip
 
 import pytest
 
+from harness.kafka_mock import MockKafka
 from harness.kafka_source import Source
-from harness.memory_limits import read_memory_bytes, skip_under_sanitizer
+from harness.memory_limits import (
+    compute_limit_bytes,
+    read_memory_bytes,
+    set_memory_limit,
+    skip_under_sanitizer,
+)
 from harness.scripted_broker import (
     PartitionLog,
     ScriptedBroker,
@@ -64,3 +70,20 @@ def test_fetch_size_follows_the_decompressed_part(start_cluster) -> None:
             source.wait_for_offsets([len(log.batches)])
         with broker.lock:
             assert broker.requested_sizes == {kibibytes << 10 for kibibytes in FETCH_KIBIBYTES}
+
+
+def test_threads_of_a_source_fit_a_small_data_limit(start_cluster) -> None:
+    """With stacks of 8 MiB, the clients of five brokers exceed the limit (CRASH-433)."""
+    cluster = start_cluster(partitions=1, replicas=1, storage_nodes=1, sequencers=1, gateways=1)
+    pid = cluster.get_nodes("gateway")[0]["pid"]
+    skip_under_sanitizer(pid)
+    set_memory_limit(pid, compute_limit_bytes(pid, 100 << 20))
+    start_bytes = read_memory_bytes(pid)
+    with MockKafka(broker_count=5) as kafka:
+        kafka.create_topic("orders", 5)
+        for partition in range(5):
+            kafka.produce_messages("orders", partition, [b"[]" + PADDING] * 2)
+        source = Source(cluster.create_client(), "orders", kafka.brokers)
+        source.put_definition()
+        source.wait_for_offsets([2] * 5)
+        assert read_memory_bytes(pid) - start_bytes < 64 << 20
