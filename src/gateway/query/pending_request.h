@@ -10,6 +10,7 @@
 
 #include "gateway/freshness/freshness_monitor.h"
 #include "gateway/query/position_lists.h"
+#include "gateway/query/query_admission.h"
 #include "gateway/query/query_types.h"
 #include "gateway/query/request_slots.h"
 #include "gateway/scorer/request_preparation.h"
@@ -47,6 +48,7 @@ struct PendingRequest {
   std::vector<PendingStatement> statements;
   std::size_t statement_count = 0;
   std::size_t input_bytes = 0;
+  Admission admission;
   std::size_t admitted_count = 0;  // The first `statement_count`; a query set may change.
   bool has_memory_grant = true;    // See QueryAdmission::has_memory_grants.
   bool may_wait = false;           // See may_wait_for_epoch.

@@ -20,6 +20,8 @@ constexpr int kBurstDelayDivisor = 3;
 // This fraction of the limits on pending queries is reserved for cheap ones.
 constexpr int kReserveDivisor = 16;
 constexpr std::int64_t kNonWaitingReserveDivisor = 4;
+// Retries and deletes may take this fraction of those limits, in addition to them.
+constexpr int kEventReserveDivisor = 16;
 // Grants may take this fraction of the available memory.
 constexpr int kGrantDivisor = 2;
 // An upper estimate of a statement's entries in the coordinator, the runner and the response.
@@ -104,8 +106,12 @@ QueryAdmission::QueryAdmission(const GatewaySettings& settings, const ClusterVie
                                StatementRunner& runner, const SharedQueryLoad& load,
                                const MemoryBudget& memory)
     : settings_(settings), view_(view), runner_(runner), memory_(memory) {
-  pending_statement_count_.share_total_with(load.pending_statement_count);
-  pending_bytes_.share_total_with(load.pending_bytes);
+  pending_.share_totals_with(load.pending);
+  event_reserve_.share_totals_with(load.event_reserve);
+}
+
+std::int64_t QueryAdmission::count_pending_statements() const {
+  return pending_.statement_count.get_total() + event_reserve_.statement_count.get_total();
 }
 
 void QueryAdmission::update_grant_limit() {
@@ -113,26 +119,29 @@ void QueryAdmission::update_grant_limit() {
 }
 
 bool QueryAdmission::has_memory_grants(std::size_t statement_count, std::size_t input_bytes) const {
-  const auto pending_count = static_cast<std::uint64_t>(pending_statement_count_.get_total());
-  const auto pending_bytes = static_cast<std::uint64_t>(pending_bytes_.get_total());
+  const auto pending_count = static_cast<std::uint64_t>(count_pending_statements());
+  const auto pending_bytes = static_cast<std::uint64_t>(pending_.byte_count.get_total() +
+                                                        event_reserve_.byte_count.get_total());
   return pending_count == 0 ||
          (pending_count + statement_count) * kMemoryGrantBytes + pending_bytes + input_bytes <=
              grant_limit_bytes_;
 }
 
 bool QueryAdmission::is_only_request(std::size_t statement_count) const {
-  return std::cmp_less_equal(pending_statement_count_.get_total(), statement_count);
+  return std::cmp_less_equal(count_pending_statements(), statement_count);
 }
 
-Status QueryAdmission::admit_request(const QueryRequest& input, std::size_t input_bytes,
-                                     bool has_memory_grant, MonotonicTime now) {
-  RETURN_IF_ERROR(check_request(input, input_bytes, now));
+Result<Admission> QueryAdmission::admit_request(const QueryRequest& input, std::size_t input_bytes,
+                                                bool has_memory_grant, MonotonicTime now) {
+  Result<Admission> admission = check_request(input, input_bytes, now);
+  RETURN_IF_ERROR(admission);
   if (!has_memory_grant)
     RETURN_IF_ERROR(check_request_memory(input.statements.size() + 1, input_bytes));
   if (may_wait_for_epoch(input)) RETURN_IF_ERROR(reserve_capacity(input, now));
-  pending_statement_count_.add_amount(std::max<std::int64_t>(std::ssize(input.statements), 1));
-  pending_bytes_.add_amount(compute_pending_bytes(input_bytes));
-  return {};
+  PendingLoad& load = admission->uses_event_reserve() ? event_reserve_ : pending_;
+  load.statement_count.add_amount(std::max<std::int64_t>(std::ssize(input.statements), 1));
+  load.byte_count.add_amount(compute_pending_bytes(input_bytes));
+  return admission;
 }
 
 // A request that fills the limit by itself is admitted only while no other is pending. Its whole
@@ -155,13 +164,14 @@ Status QueryAdmission::reserve_capacity(const QueryRequest& input, MonotonicTime
   return {};
 }
 
-void QueryAdmission::release_request(std::size_t statement_count, std::size_t input_bytes) {
-  pending_statement_count_.add_amount(
+void QueryAdmission::release_request(std::size_t statement_count, std::size_t input_bytes,
+                                     const Admission& admission) {
+  PendingLoad& load = admission.uses_event_reserve() ? event_reserve_ : pending_;
+  load.statement_count.add_amount(
       -static_cast<std::int64_t>(std::max<std::size_t>(statement_count, 1)));
-  pending_bytes_.add_amount(-compute_pending_bytes(input_bytes));
-  GRAPH_CHECK(
-      pending_statement_count_.get_own_amount() >= 0 && pending_bytes_.get_own_amount() >= 0,
-      "a request of {} bytes releases more than is pending", input_bytes);
+  load.byte_count.add_amount(-compute_pending_bytes(input_bytes));
+  GRAPH_CHECK(load.statement_count.get_own_amount() >= 0 && load.byte_count.get_own_amount() >= 0,
+              "a request of {} bytes releases more than is pending", input_bytes);
 }
 
 bool QueryAdmission::try_refuse_request(Duration timeout, MonotonicTime now) {
@@ -184,8 +194,8 @@ void QueryAdmission::record_arrival(Duration timeout, bool is_refused, Monotonic
   runner_.get_load_shedder().record_arrival(get_unfinished_count(), timeout, is_refused, now);
 }
 
-Status QueryAdmission::check_request(const QueryRequest& input, std::size_t input_bytes,
-                                     MonotonicTime now) {
+Result<Admission> QueryAdmission::check_request(const QueryRequest& input, std::size_t input_bytes,
+                                                MonotonicTime now) {
   const QueryOptions& options = input.options;
   if (options.at_epoch &&
       (options.min_epoch || options.max_staleness || !options.min_positions.empty())) {
@@ -216,26 +226,42 @@ Status QueryAdmission::check_request(const QueryRequest& input, std::size_t inpu
     }
     record_arrival(options.timeout, /*is_refused=*/false, now);
   }
-  // In a stall, such requests accumulate for their whole timeout. They must leave room for others.
   if (needs_later_epoch(input, view_.get_timeline())) {
-    const std::int64_t pending_count = pending_statement_count_.get_total();
-    const std::int64_t limit = settings_.max_pending_queries;
-    if (pending_count >= limit - limit / kNonWaitingReserveDivisor) {
-      return make_error(ErrorCode::kThrottled,
-                        "overloaded: {} queries are pending, and a request that waits for an epoch "
-                        "may use only three quarters of max_pending_queries",
-                        pending_count);
+    if (const Status status = check_waiting_limits(input_bytes); !status) {
+      if (!input.events || !has_event_reserve(input_bytes)) return status.get_error();
+      // reserve_capacity still applies the limit on the queue's delay.
+      return Admission{status.get_error()};
     }
-    RETURN_IF_ERROR(check_pending_limits(CostClass::kUnknown, input_bytes));
   }
   // Without load, the statements' costs make no difference.
   if (runner_.get_queued_count() == 0 &&
       check_load(CostClass::kUnknown, max_delay, input_bytes, now))
-    return {};
+    return Admission{};
   for (const Statement& statement : input.statements) {
     RETURN_IF_ERROR(check_load(runner_.predict_cost(statement.text), max_delay, input_bytes, now));
   }
-  return check_load(CostClass::kCheap, max_delay, input_bytes, now);
+  RETURN_IF_ERROR(check_load(CostClass::kCheap, max_delay, input_bytes, now));
+  return Admission{};
+}
+
+// In a stall, such requests accumulate for their whole timeout. They must leave room for others.
+Status QueryAdmission::check_waiting_limits(std::size_t input_bytes) const {
+  const std::int64_t pending_count = pending_.statement_count.get_total();
+  const std::int64_t limit = settings_.max_pending_queries;
+  if (pending_count >= limit - limit / kNonWaitingReserveDivisor) {
+    return make_error(ErrorCode::kThrottled,
+                      "overloaded: {} queries are pending, and a request that waits for an epoch "
+                      "may use only three quarters of max_pending_queries",
+                      pending_count);
+  }
+  return check_pending_limits(CostClass::kUnknown, input_bytes);
+}
+
+bool QueryAdmission::has_event_reserve(std::size_t input_bytes) const {
+  return event_reserve_.statement_count.get_total() <
+             settings_.max_pending_queries / kEventReserveDivisor &&
+         std::cmp_less_equal(event_reserve_.byte_count.get_total() + input_bytes,
+                             settings_.max_pending_query_bytes / kEventReserveDivisor);
 }
 
 Status QueryAdmission::check_load(CostClass cost, Duration max_delay, std::size_t input_bytes,
@@ -245,8 +271,8 @@ Status QueryAdmission::check_load(CostClass cost, Duration max_delay, std::size_
 }
 
 Status QueryAdmission::check_pending_limits(CostClass cost, std::size_t input_bytes) const {
-  const std::int64_t pending_count = pending_statement_count_.get_total();
-  const std::int64_t pending_bytes = pending_bytes_.get_total();
+  const std::int64_t pending_count = pending_.statement_count.get_total();
+  const std::int64_t pending_bytes = pending_.byte_count.get_total();
   const auto get_share = [&](std::int64_t limit) {
     return cost == CostClass::kCheap ? limit : limit - limit / kReserveDivisor;
   };

@@ -5,9 +5,19 @@
 
 namespace epochgraph {
 
+struct PendingLoad {
+  void share_totals_with(const PendingLoad& other) {
+    statement_count.share_total_with(other.statement_count);
+    byte_count.share_total_with(other.byte_count);
+  }
+
+  SharedCounter statement_count;
+  SharedCounter byte_count;
+};
+
 struct SharedQueryLoad {
-  SharedCounter pending_statement_count;
-  SharedCounter pending_bytes;
+  PendingLoad pending;
+  PendingLoad event_reserve;  // See Admission. Not included in `pending`.
   SharedCounter low_running_count;
 };
 

@@ -9,6 +9,7 @@
 #include "gateway/view/restore_state.h"
 #include "gateway/view/view_waiters.h"
 #include "model/event_parser.h"
+#include "model/record_summary.h"
 
 namespace epochgraph {
 namespace {
@@ -137,6 +138,10 @@ Status RequestPreparer::submit_events(std::uint64_t id, PendingRequest& request)
   const Catalog& catalog = *view_.get_timeline().get_newest_catalog();
   Result<EventBatch> batch = parse_request_events(events.json, catalog.schema);
   RETURN_IF_ERROR(batch);
+  if (const std::optional<Error>& refusal = request.admission.new_data_refusal;
+      refusal && summarize_records(batch->records).last_upsert_number > 0) {
+    return submit_lookup(id, request, *refusal) ? Status() : *refusal;
+  }
   const RequestHeader header{compute_request_key(events.request_id), events.request_time,
                              catalog.version, static_cast<std::uint32_t>(batch->records.size())};
   shared_.event_submitter->submit_events(
@@ -149,7 +154,10 @@ bool RequestPreparer::submit_lookup(std::uint64_t id, PendingRequest& request, E
   const bool is_conflict = refusal.code == ErrorCode::kSequenceConflict;
   std::optional<RequestEvents>& events =
       is_conflict ? request.preparation.submitted_events : request.preparation.unsubmitted_events;
-  if (!events || (!is_conflict && refusal.code != ErrorCode::kInvalidEvent)) return false;
+  const bool is_reserve_refusal =
+      refusal.code == ErrorCode::kThrottled && request.admission.uses_event_reserve();
+  if (!events || (!is_conflict && !is_reserve_refusal && refusal.code != ErrorCode::kInvalidEvent))
+    return false;
   const Catalog& catalog = *view_.get_timeline().get_newest_catalog();
   if (catalog.cluster_version < kFifthClusterVersion) return false;
   RequestEncodings encodings = list_request_encodings(events->json, catalog.schema);

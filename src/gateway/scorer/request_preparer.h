@@ -47,8 +47,8 @@ class RequestPreparer final : private RequestEventListener {
   Status refresh_query_set(PendingRequest& request) const;
   Status check_cluster_takes_events(const QueryOptions& options) const;
   Status submit_events(std::uint64_t id, PendingRequest& request);
-  // Asks the leader whether an earlier attempt applied the events under another schema. Returns
-  // false if no such attempt could explain `refusal`.
+  // Asks the leader whether an earlier attempt applied the events, under any schema. Returns false
+  // if `refusal` would apply to a retry too.
   bool submit_lookup(std::uint64_t id, PendingRequest& request, Error refusal);
 
   EventLoop& loop_;
