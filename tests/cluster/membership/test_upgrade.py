@@ -2,18 +2,12 @@
 
 import pytest
 
-from cluster.test_release_fixtures import (  # noqa: F401
-    ARCHIVES_BEFORE_VERSION_4,
-    release,
-    stored_cluster,
-)
+from cluster.test_release_fixtures import ARCHIVES, release, stored_cluster  # noqa: F401
 from harness.client import wait_until
 from harness.cluster import Cluster
 
 
-@pytest.mark.parametrize(
-    "release", ARCHIVES_BEFORE_VERSION_4, ids=lambda path: path.name, indirect=True
-)
+@pytest.mark.parametrize("release", ARCHIVES[:-1], ids=lambda path: path.name, indirect=True)
 def test_cluster_version_is_raised(stored_cluster: Cluster, start_cluster) -> None:  # noqa: F811
     new_cluster = start_cluster(partitions=1, replicas=1)
     expected_version = new_cluster.create_client().get_status()["cluster_version"]
