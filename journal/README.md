@@ -318,6 +318,9 @@ One entry for each bug: who found it, its cause, the fix and its test. The READM
 - [LOSS-111: a start at explicit offsets passed an expired tombstone](bugs/LOSS-111-expired-tombstone-after-start-offsets.md)
 - [LOSS-324: a source of 0.3.0 without a saved position passed an expired tombstone](bugs/LOSS-324-undated-start-of-the-last-release.md)
 - [LOSS-400: a brief read outage during a start discards every replica](bugs/LOSS-400-brief-read-outage-discards-all-replicas.md)
+- [LOSS-471: replacement storage nodes deleted their WALs in a read outage](bugs/LOSS-471-unreadable-topology.md)
+- [LOSS-472: an outdated replica counted as a source for a repair](bugs/LOSS-472-outdated-repair-source.md)
+- [LOSS-473: two sequencers that started in a read outage lost acknowledged commands](bugs/LOSS-473-unreadable-logs-elect-an-old-one.md)
 - [WRONG-1: a deposed Kafka leader made stale data look fresh](bugs/WRONG-1-deposed-kafka-leader.md)
 - [WRONG-2: a gateway whose clocks stood still served old data as fresh](bugs/WRONG-2-frozen-gateway.md)
 - [WRONG-3: deleted nodes returned after a halt or an added partition](bugs/WRONG-3-node-deletes-after-halt.md)
@@ -607,6 +610,7 @@ One entry for each bug: who found it, its cause, the fix and its test. The READM
 - [CRASH-430: a source with a small queue never caught up with a compressed topic](bugs/CRASH-430-repeated-fetch.md)
 - [CRASH-431: a command of 0.3.0 was refused after an addition and a drop](bugs/CRASH-431-added-and-dropped-key-properties.md)
 - [CRASH-433: a source aborts gateways with a small `RLIMIT_DATA`](bugs/CRASH-433-thread-stacks-of-a-source.md)
+- [CRASH-470: sequencers that started in a read outage never read their logs again](bugs/CRASH-470-unreadable-logs-are-not-reread.md)
 - [SEC-1: input after a TLS `close_notify` was buffered without a limit](bugs/SEC-1-input-after-close-notify.md)
 - [SEC-2: request headers alone made a gateway allocate gigabytes](bugs/SEC-2-declared-body-size.md)
 - [SEC-3: clients without a token blocked other clients](bugs/SEC-3-clients-without-a-token.md)

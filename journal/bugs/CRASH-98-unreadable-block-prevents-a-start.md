@@ -1,17 +1,21 @@
 # CRASH-98: one unreadable block prevents every start
 
-**Found by** a model tester of durability.
+**Open; its fix was undone.** Found by a model tester of durability.
 
-**Symptom.** With `EIO` at one offset of a checkpoint, a WAL segment or a sequencer's log, each start ended with `Input/output error`, although the node had healthy
-peers. Overwritten bytes at that offset were repaired.
+**Symptom.** With `EIO` at one offset of a checkpoint, a WAL segment or a sequencer's log, each start ends with `Input/output error`, although the node has healthy
+peers. Overwritten bytes at that offset are repaired.
 
 **Cause.** `read_at` returns `kIoError`, and recovery tolerates only `kDataLoss`.
 
-**Fix.** `read_at` repeats a read that fails with `EIO`, `EBADMSG` or `EUCLEAN` three times, 100 ms apart, and then returns `kDataLoss`. So every reader applies its rules
-for a wrong checksum, and a node without peers still stops with its data unchanged. The log's end file and the headers of a run file, whose readers tolerate a wrong
-checksum without an error, do the same for an unreadable block.
+**Two failed attempts.** A checksum mismatch proves that the bytes are lost. A failed read does not, and nodes that share a device fail together.
 
-**Cost.** A device that fails reads for over 300 ms during a start, but accepts the removal of files, now causes a copy from the peers. At first the node discarded its files
-without asking whether a peer still had the data, which caused [LOSS-400](LOSS-400-brief-read-outage-discards-all-replicas.md).
+| Attempt | Result |
+| --- | --- |
+| `0af2e6ed`: after three retries, a failed read counts as a checksum mismatch. | A read outage of 2 s during a start removed every replica ([LOSS-400](LOSS-400-brief-read-outage-discards-all-replicas.md)). |
+| `aa1212da`: a storage node first waits for a peer whose applied epoch advances. | Three other paths still lost acknowledged data ([LOSS-471](LOSS-471-unreadable-topology.md), [LOSS-472](LOSS-472-outdated-repair-source.md), [LOSS-473](LOSS-473-unreadable-logs-elect-an-old-one.md)), and one stopped writes ([CRASH-470](CRASH-470-unreadable-logs-are-not-reread.md)). |
 
-**Test.** `test_node_with_peers_repairs_an_unreadable_log` fails without the fix, for a WAL and for a sequencer's log. The tester's script also covers a checkpoint.
+Both are undone, because this bug costs one node and they cost data. A third attempt would need a current leader's word that the others hold everything, for both roles, before any file is touched.
+
+**Workaround.** Start the node on an empty directory while the others are healthy.
+
+**Test.** `test_node_with_peers_repairs_an_unreadable_log` in `tests/known_bugs/test_unreadable_blocks.py` is the expected failure. It also runs the workaround.

@@ -8,15 +8,11 @@ Before that fix, the nodes stopped, and had every event after the next start.
 **Cause.** After 300 ms a failed read counted as corruption, and a node removed its WAL if the topology merely listed another replica. A checksum mismatch proves that
 the bytes are lost, but a failed read does not.
 
-**Fix.** `RepairSourceCheck` delays the discarding of an unreadable WAL or checkpoint until a peer of each partition offers a copy whose applied epoch advances.
-That replica and the log have every committed epoch. After 30 s without one, the node stops and keeps the file.
+**A failed fix.** A storage node discarded an unreadable file only once a peer of each partition offered a copy whose applied epoch advanced, and stopped after 30 s without one.
+More retries would only have moved the threshold, and a probe of the device cannot show that an old block stays unreadable. The next tester found [three more losses](CRASH-98-unreadable-block-prevents-a-start.md).
 
-A bulk load's run files had the same fault: an unreadable header truncated the file, and an unreadable piece discarded it. There a failed read stops the server, as in 0.3.0.
+**Fix.** The fix of CRASH-98 is undone, so a failed read stops the node and changes no file.
 
-**Rejected.** More retries only move the threshold. A probe of the device cannot show that an old block stays unreadable. An offer without an advance may come from a
-replica that is behind the start of the log.
+**Cost.** CRASH-98 is open again.
 
-**Cost.** Such a repair starts at least 200 ms later, and needs committed epochs and a peer of release 0.3.0 or later. Nodes that each have an unreadable file can wait for
-each other, and stop. The error is recognized by a marker in its message, because every other reader must still see `kDataLoss`.
-
-**Test.** `test_unreadable_wal_is_kept_while_no_peer_can_replace_it` and `RunFileTest.UnreadableFileIsKept` fail without the fix.
+**Test.** `test_nodes_that_start_in_a_read_outage_stop_and_keep_their_files` fails without the fix.

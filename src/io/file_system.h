@@ -18,8 +18,7 @@ class File {
  public:
   virtual ~File() = default;
 
-  // Returns fewer than `size` bytes only at the end of the file. Fails with kDataLoss if a block is
-  // unreadable, which callers treat like a checksum mismatch.
+  // Returns fewer than `size` bytes only at the end of the file.
   virtual Result<std::string> read_at(std::uint64_t offset, std::size_t size) = 0;
   virtual Status write_at(std::uint64_t offset, std::string_view bytes) = 0;
   // Until this returns, a power loss may keep any subset of the written 4 KiB blocks.

@@ -8,12 +8,10 @@
 #include <array>
 #include <filesystem>
 #include <fstream>
-#include <thread>
 
 #include "base/hash.h"
 #include "io/direct_reader.h"
 #include "io/file_descriptor.h"
-#include "io/unreadable_block.h"
 
 namespace epochgraph {
 namespace {
@@ -23,14 +21,6 @@ constexpr mode_t kDirectoryPermissions = 0750;
 // The buffers of a DirectReader are then a small part of what its user loads.
 constexpr std::uint64_t kMinDirectReadBytes =
     16 * DirectReader::kBlockCount * DirectReader::kBlockBytes;
-// Of a read that reports a damaged block, since the fault may be transient.
-constexpr int kMaxReadRetryCount = 3;
-constexpr std::chrono::milliseconds kReadRetryDelay{100};
-
-// A latent sector error, or a checksum mismatch that the file system has detected.
-bool is_damaged_block_error(int error_number) {
-  return error_number == EIO || error_number == EBADMSG || error_number == EUCLEAN;
-}
 
 // A device number is unique only within one boot of one kernel. Quotas divide a device into parts
 // that report their own sizes.
@@ -81,18 +71,12 @@ class PosixFile final : public File {
     }
     std::string bytes(size, '\0');
     std::size_t read_size = 0;
-    int retry_count = 0;
     while (read_size < bytes.size()) {
       const ssize_t result =
           pread(descriptor_.get_number(), bytes.data() + read_size, bytes.size() - read_size,
                 static_cast<off_t>(offset + read_size));
       if (result == 0) break;
-      if (const int error_number = errno; result < 0 && error_number != EINTR) {
-        Error error = make_system_error("read", path_, error_number);
-        if (!is_damaged_block_error(error_number)) return error;
-        if (++retry_count > kMaxReadRetryCount) return make_unreadable_block_error(error);
-        std::this_thread::sleep_for(kReadRetryDelay);
-      }
+      if (result < 0 && errno != EINTR) return make_system_error("read", path_);
       read_size += std::max<ssize_t>(result, 0);
     }
     bytes.resize(read_size);

@@ -159,7 +159,7 @@ class StorageServer::Components final : private StorageEvents {
       if (manager_) manager_->handle_batch(batch);
     });
     messenger.register_handler<TransferPending>([this](ServerId, TransferPending&& pending) {
-      manager_ ? manager_->handle_pending(pending) : recovery_.handle_pending(pending);
+      if (manager_) manager_->handle_pending(pending);
     });
     messenger.register_handler<TransferRefusal>([this](ServerId, TransferRefusal&& refusal) {
       if (manager_) manager_->handle_refusal(refusal);

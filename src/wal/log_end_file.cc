@@ -31,11 +31,6 @@ Result<std::uint64_t> LogEndFile::read_frame_count() const {
   if (!file && file.get_error().code == ErrorCode::kNotFound) return std::uint64_t{0};
   RETURN_IF_ERROR(file);
   const Result<std::string> bytes = (*file)->read_at(0, sizeof(StoredLogEnd));
-  if (!bytes && bytes.get_error().code == ErrorCode::kDataLoss) {
-    // A write of a part of the unreadable block would fail too.
-    RETURN_IF_ERROR(file_system_.remove_file(get_path()));
-    return std::uint64_t{0};
-  }
   RETURN_IF_ERROR(bytes);
   ByteReader reader(*bytes);
   const auto end = reader.read_fixed<StoredLogEnd>();

@@ -36,7 +36,9 @@ def restart_with_limit(cluster: Cluster, node_id: str, limit_bytes: int) -> None
     restart_with_prefix(cluster, node_id, ["prlimit", f"--data={limit_bytes}:"])
 
 
-def restart_with_prefix(cluster: Cluster, node_id: str, command_prefix: list[str]) -> None:
+def restart_with_prefix(
+    cluster: Cluster, node_id: str, command_prefix: list[str], check: bool = True
+) -> None:
     pid = cluster.get_node(node_id)["pid"]
     if pid and is_process_running(pid):
         cluster.signal_nodes([node_id], signal.SIGKILL)
@@ -45,4 +47,4 @@ def restart_with_prefix(cluster: Cluster, node_id: str, command_prefix: list[str
         [*command_prefix, *command], capture_output=True, text=True, timeout=120
     )
     assert_no_crash_report(result.stderr)
-    assert result.returncode == 0, result.stderr
+    assert not check or result.returncode == 0, result.stderr

@@ -7,7 +7,6 @@
 #include <numeric>
 
 #include "base/codec.h"
-#include "io/unreadable_block.h"
 
 namespace epochgraph::storage {
 namespace {
@@ -17,14 +16,6 @@ using format::RunPartHeader;
 // The prefix is the format version, and the size and the checksum of the encoded headers.
 constexpr std::uint64_t kSegmentVersion = 1;
 constexpr std::size_t kPrefixBytes = 3 * sizeof(std::uint64_t);
-
-// kDataLoss discards runs. An unreadable block is no reason for that, because the devices of all
-// replicas may have the same brief outage.
-Result<std::string> read_run_bytes(File& file, std::uint64_t offset, std::size_t size) {
-  Result<std::string> bytes = file.read_at(offset, size);
-  if (bytes || !is_unreadable_block_error(bytes.get_error())) return bytes;
-  return make_error(ErrorCode::kIoError, "{}", bytes.get_error().message);
-}
 
 std::uint64_t compute_header_checksum(std::string_view headers, std::uint64_t segment_offset) {
   return XXH3_64bits_withSeed(headers.data(), headers.size(), segment_offset);
@@ -83,7 +74,7 @@ Result<std::shared_ptr<RunFile>> RunFile::open_file(FileSystem& file_system,
 }
 
 Result<RunFile::SegmentPtr> RunFile::read_next_segment(std::uint64_t file_size) const {
-  const Result<std::string> prefix = read_run_bytes(*file_, end_offset_, kPrefixBytes);
+  const Result<std::string> prefix = file_->read_at(end_offset_, kPrefixBytes);
   RETURN_IF_ERROR(prefix);
   ByteReader reader(*prefix);
   const auto version = reader.read_fixed<std::uint64_t>();
@@ -91,8 +82,7 @@ Result<RunFile::SegmentPtr> RunFile::read_next_segment(std::uint64_t file_size) 
   const auto checksum = reader.read_fixed<std::uint64_t>();
   if (!reader.is_ok() || version != kSegmentVersion || header_bytes > file_size - end_offset_)
     return SegmentPtr();
-  const Result<std::string> encoded =
-      read_run_bytes(*file_, end_offset_ + kPrefixBytes, header_bytes);
+  const Result<std::string> encoded = file_->read_at(end_offset_ + kPrefixBytes, header_bytes);
   RETURN_IF_ERROR(encoded);
   if (checksum != compute_header_checksum(*encoded, end_offset_)) return SegmentPtr();
   auto headers = decode_from_string<std::vector<RunPartHeader>>(*encoded);
@@ -132,7 +122,7 @@ Status RunFile::rewrite_last_segment() {
   std::uint64_t offset = segments_.size() < 2 ? 0 : segments_.end()[-2]->get_end_offset();
   for (; offset < end_offset_; offset += kChunkBytes) {
     const Result<std::string> bytes =
-        read_run_bytes(*file_, offset, std::min(kChunkBytes, end_offset_ - offset));
+        file_->read_at(offset, std::min(kChunkBytes, end_offset_ - offset));
     RETURN_IF_ERROR(bytes);
     RETURN_IF_ERROR(file_->write_at(offset, *bytes));
   }
@@ -216,7 +206,7 @@ Result<LoadedBucket> RunFile::read_pieces(std::span<const SegmentPtr> segments,
   for (const SegmentPtr& segment : segments) {
     const std::size_t size = segment->get_bucket_size(bucket);
     if (size == 0) continue;
-    Result<std::string> bytes = read_run_bytes(*file_, segment->bucket_offsets[bucket], size);
+    Result<std::string> bytes = file_->read_at(segment->bucket_offsets[bucket], size);
     RETURN_IF_ERROR(bytes);
     bytes->resize(size);  // A truncated file fails the checksums.
     std::size_t offset = buffer.size();
@@ -241,8 +231,8 @@ Result<OwnedRunPart> RunFile::read_part(const Segment& segment, std::size_t part
   for (std::size_t bucket = 0; bucket < kLoadBucketCount; ++bucket) {
     const std::size_t size = get_piece_size(part.header, bucket);
     if (size == 0) continue;
-    const Result<std::string> piece = read_run_bytes(
-        *file_, segment.bucket_offsets[bucket] + sum_piece_sizes(preceding_headers, bucket), size);
+    const Result<std::string> piece = file_->read_at(
+        segment.bucket_offsets[bucket] + sum_piece_sizes(preceding_headers, bucket), size);
     RETURN_IF_ERROR(piece);
     if (piece->size() != size || !verify_run_piece(*piece, part.header.run.number))
       return make_corruption_error(part.header.run.number);

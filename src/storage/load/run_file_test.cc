@@ -3,7 +3,6 @@
 #include <absl/strings/escaping.h>
 #include <gtest/gtest.h>
 
-#include "io/unreadable_block.h"
 #include "simulator/simulated_disk.h"
 
 namespace epochgraph::storage {
@@ -69,53 +68,6 @@ TEST_F(RunFileTest, ReadsOnlyThePartsThatFitInMemory) {
   };
   EXPECT_EQ(get_or_throw(file->read_parts({}, SIZE_MAX, may_read)).size(), 2U);
   EXPECT_EQ(file->read_parts({}, SIZE_MAX, may_read).get_error().code, ErrorCode::kThrottled);
-}
-
-// Has one file, whose reads fail. Records whether that file is truncated.
-class UnreadableDisk final : public FileSystem {
- public:
-  Result<std::unique_ptr<File>> open_file(const std::string&, OpenMode) override {
-    return std::unique_ptr<File>(std::make_unique<UnreadableFile>(is_truncated));
-  }
-  Status create_directories(const std::string&) override { return {}; }
-  Result<std::vector<std::string>> list_directory(const std::string&) override {
-    return std::vector<std::string>();
-  }
-  Status rename_file(const std::string&, const std::string&) override { return {}; }
-  Status remove_file(const std::string&) override { return {}; }
-  Status sync_directory(const std::string&) override { return {}; }
-  std::optional<DiskSpace> read_disk_space(const std::string&) override { return {}; }
-
-  bool is_truncated = false;
-
- private:
-  class UnreadableFile final : public File {
-   public:
-    explicit UnreadableFile(bool& is_truncated) : is_truncated_(is_truncated) {}
-    Result<std::string> read_at(std::uint64_t, std::size_t) override {
-      return make_unreadable_block_error(make_error(ErrorCode::kIoError, "Input/output error"));
-    }
-    Status write_at(std::uint64_t, std::string_view) override { return {}; }
-    Status sync_data() override { return {}; }
-    Status truncate_to(std::uint64_t) override {
-      is_truncated_ = true;
-      return {};
-    }
-    Status allocate_to(std::uint64_t) override { return {}; }
-    Result<std::uint64_t> get_size() override { return std::uint64_t{1} << 20; }
-    void drop_cached_pages(std::uint64_t) override {}
-
-   private:
-    bool& is_truncated_;
-  };
-};
-
-TEST_F(RunFileTest, UnreadableFileIsKept) {
-  UnreadableDisk disk;
-  const auto file = RunFile::open_file(disk, kPath);
-  EXPECT_FALSE(disk.is_truncated);
-  ASSERT_FALSE(file);
-  EXPECT_EQ(file.get_error().code, ErrorCode::kIoError);
 }
 
 TEST_F(RunFileTest, SegmentOfVersion1IsUnchanged) {

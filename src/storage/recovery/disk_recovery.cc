@@ -86,11 +86,7 @@ void DiskRecovery::open_wal() {
         return WriteAheadLog::open_directory(file_system, directory, options);
       },
       [this](Result<std::unique_ptr<WriteAheadLog>> log) {
-        if (!log) {
-          return source_check_.wait_for_sources(
-              log.get_error(), partitions_,
-              [this, error = log.get_error()] { handle_wal_error(error); });
-        }
+        if (!log) return handle_wal_error(log.get_error());
         log_ = *std::move(log);
         position_ = {log_->get_first_index(), 0};
         for (const PartitionId partition : partitions_) {
@@ -145,39 +141,31 @@ void DiskRecovery::load_checkpoints() {
       deferred_checkpoints_.emplace(parse_checkpoint_epoch(path->second), partition);
     } else {
       ++pending_task_count_;
-      load_checkpoint(partition, checkpoint_paths_.size(),
-                      [this, partition](Result<LoadedCheckpoint> loaded) {
-                        if (log_ == nullptr) {
-                          early_checkpoints_.emplace(partition, std::move(loaded));
-                        } else if (add_loaded_replica(partition, std::move(loaded))) {
-                          finish_load();
-                        }
-                      });
+      start_checkpoint_load(
+          context_, path->second, checkpoint_paths_.size(), [this] { release_optional_memory(); },
+          [this, partition](Result<LoadedCheckpoint> loaded) {
+            if (log_ == nullptr) {
+              early_checkpoints_.emplace(partition, std::move(loaded));
+            } else if (add_loaded_replica(partition, std::move(loaded))) {
+              finish_load();
+            }
+          });
     }
   }
-}
-
-void DiskRecovery::load_checkpoint(PartitionId partition, std::optional<std::size_t> load_count,
-                                   CheckpointLoadHandler handler) {
-  start_checkpoint_load(
-      context_, checkpoint_paths_.at(partition), load_count, [this] { release_optional_memory(); },
-      [this, partition, handler = std::move(handler)](Result<LoadedCheckpoint> loaded) mutable {
-        if (loaded) return handler(std::move(loaded));
-        source_check_.wait_for_sources(loaded.get_error(), {partition},
-                                       [handler = std::move(handler),
-                                        error = loaded.get_error()]() mutable { handler(error); });
-      });
 }
 
 void DiskRecovery::load_deferred_checkpoint() {
   const PartitionId partition =
       deferred_checkpoints_.extract(deferred_checkpoints_.begin()).mapped();
-  load_checkpoint(partition, std::nullopt, [this, partition](Result<LoadedCheckpoint> loaded) {
-    if (!add_loaded_replica(partition, std::move(loaded))) return;
-    pending_task_count_ = 1;
-    start_replay_tasks(partition);
-    finish_replay_task();
-  });
+  start_checkpoint_load(
+      context_, checkpoint_paths_.at(partition), std::nullopt,
+      [this] { release_optional_memory(); },
+      [this, partition](Result<LoadedCheckpoint> loaded) {
+        if (!add_loaded_replica(partition, std::move(loaded))) return;
+        pending_task_count_ = 1;
+        start_replay_tasks(partition);
+        finish_replay_task();
+      });
 }
 
 void DiskRecovery::add_replica(PartitionId partition, ReplicaPtr replica) {

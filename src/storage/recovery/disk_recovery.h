@@ -18,7 +18,6 @@
 #include "storage/hosting_catalog.h"
 #include "storage/recovery/checkpoint_load.h"
 #include "storage/recovery/parallel_replay.h"
-#include "storage/recovery/repair_source_check.h"
 #include "storage/recovery/replay_batch.h"
 #include "storage/replica_set.h"
 #include "storage/scheduling.h"
@@ -39,7 +38,6 @@ class DiskRecovery {
   // hosted at the start, or whose data is on the disk, has a replica in the ReplicaSet.
   Status start_recovery();
   bool has_published_replicas() const { return has_published_replicas_; }
-  void handle_pending(const TransferPending& pending) { source_check_.handle_pending(pending); }
 
  private:
   // Succeeds if `error` is corruption that peers can repair for all of `partitions`.
@@ -47,9 +45,6 @@ class DiskRecovery {
   void open_wal();
   void handle_wal_error(const Error& error);
   void load_checkpoints();
-  // `handler` gets the error of an unreadable file only once peers can replace it.
-  void load_checkpoint(PartitionId partition, std::optional<std::size_t> load_count,
-                       CheckpointLoadHandler handler);
   bool has_memory_for_all_checkpoints() const;
   void add_replica(PartitionId partition, ReplicaPtr replica);
   // Returns false if it has stopped the server.
@@ -82,7 +77,6 @@ class DiskRecovery {
   ReplicaSet& replica_set_;
   StorageEvents& events_;
   Completion completion_;
-  RepairSourceCheck source_check_{context_, hosting_};
   std::vector<PartitionId> partitions_;
   std::map<PartitionId, std::string> checkpoint_paths_;
   std::multimap<Epoch, PartitionId> deferred_checkpoints_;
