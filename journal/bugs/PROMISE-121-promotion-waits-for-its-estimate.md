@@ -13,3 +13,6 @@ file system, which leaves out the servers of its host that report another one. A
 **Cost.** Nodes of one host with separate disks admit larger requests near their reserve, as nodes on separate hosts do.
 
 **Test.** `test_long_value_that_fits_is_promoted` fails without the fix.
+
+**Review by a second model.** The fix had raised the test's timeout from 15 s to 60 s and shortened its first sleep from 3 s to 2 s. The test was not wrong, so both are restored.
+It passed 20 of 20 runs, two at a time on two CPUs, and fails on 0.3.0. One timed promotion took 2.3 s. Sanitizer builds keep 60 s and were not run: slowness could not fail the former expected failure there.
