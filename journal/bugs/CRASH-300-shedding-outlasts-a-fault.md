@@ -19,9 +19,9 @@ In the tester's run with bursts, the refusals ended within 4 s of the pause. In 
 | Probing while the limit still falls | The falling latency hid the probe's effect |
 
 **Cost.** In a real overload, one window of 100 ms in 5 s has twice the latency. The chosen rule fails the new test with 1 of the 30 seeds, and the old one with all.
-Two older tests of the model depend on their seed, before and after: timeouts alone reach the 90% with 16 of 30 seeds, and bursts start no shedding with 7.
+Two older tests of the model depend on their seed, before and after: timeouts alone reach the 90% with 16 of 30 seeds, and bursts start no shedding with 7. [CRASH-496](CRASH-496-shedding-depends-on-chance.md) has the causes and the fix.
 
-**Test.** `LoadShedderTest.LimitEndsWithTheFaultThatActivatedIt`. It may also explain [CRASH-283](CRASH-283-lower-query-capacity.md), where the median latency was a tenth of the timeout; that was not run again.
+**Test.** `SeededLoadShedderTest.LimitEndsWithTheFaultThatActivatedIt`. It may also explain [CRASH-283](CRASH-283-lower-query-capacity.md), where the median latency was a tenth of the timeout; that was not run again.
 
 **Check by a second model tester.** No run on real processes stayed limited; each ran once, on a shared machine.
 

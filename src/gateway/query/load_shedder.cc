@@ -18,12 +18,16 @@ constexpr Duration kMaxWindowDuration = 400ms;
 // The limit applies after this many consecutive slow windows with this share of failures.
 constexpr int kActivationWindowCount = 3;
 constexpr double kActivationFailureRatio = 1.0 / 64;
+// With fewer failures, the last of those windows may only be draining the queue of a burst.
+constexpr double kActivationFailureCount = 2;
 // The limit is relaxed below this share of refusals, or of the throughput before its activation.
 constexpr double kMinRefusalRatio = 1.0 / 8;
 constexpr double kMinThroughputRatio = 0.8;
 constexpr double kTighteningFactor = 0.6;
 constexpr double kRelaxationFactor = 1.2;
 constexpr int kMaxRelaxationCount = 6;
+// This long after the activation, a window in which most statements time out tightens the limit.
+constexpr Duration kInitialTimeoutDuration = 500ms;
 // A limit that is lifted this soon, while the windows are slow, is tried again ever less often.
 constexpr Duration kTrialDuration = 3s;
 constexpr Duration kBackoffUnit = 1s;
@@ -107,6 +111,7 @@ void LoadShedder::update_activation(bool is_slow, double throughput, MonotonicTi
   throughput_ += (throughput - throughput_) / slow_window_count_;
   failure_ratio_ += (window_.compute_failure_ratio() - failure_ratio_) / slow_window_count_;
   if (slow_window_count_ < kActivationWindowCount || failure_ratio_ < kActivationFailureRatio ||
+      window_.refusal_count + window_.timeout_count < kActivationFailureCount ||
       now < earliest_activation_time_) {
     return;
   }
@@ -148,8 +153,11 @@ void LoadShedder::update_limit(bool is_slow, double throughput, MonotonicTime no
       std::max(kMinRefusalRatio * window_.arrival_count, window_.idle_arrival_count);
   const Duration duration = now - window_.start_time;
   const bool is_overloaded = is_slow || (has_many_refusals && duration <= kMaxWindowDuration);
-  if (is_overloaded &&
-      std::max(throughput, throughput_) >= kMinThroughputRatio * initial_throughput_) {
+  // At first, statements from before the limit time out. That loss of throughput is not its effect.
+  const bool has_initial_timeouts = now - activation_time_ < kInitialTimeoutDuration &&
+                                    2 * window_.timeout_count > window_.execution_count;
+  if (is_overloaded && (has_initial_timeouts || std::max(throughput, throughput_) >=
+                                                    kMinThroughputRatio * initial_throughput_)) {
     min_limit_ *= kTighteningFactor;
     relaxation_count_ = std::max(relaxation_count_ - 1, 0);
     return;

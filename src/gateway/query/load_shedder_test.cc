@@ -69,6 +69,12 @@ class LoadShedderTest : public testing::Test {
   std::multimap<MonotonicTime, Duration> latencies;  // By end time.
 };
 
+class SeededLoadShedderTest : public LoadShedderTest, public testing::WithParamInterface<int> {
+ protected:
+  SeededLoadShedderTest() { random.seed(GetParam()); }
+};
+INSTANTIATE_TEST_SUITE_P(Seeds, SeededLoadShedderTest, testing::Range(1, 31));
+
 TEST_F(LoadShedderTest, AnswersMostOfTheCapacityEarlyUnderOverload) {
   for (const int statement_count : {1, 16}) {
     for (const double load_factor : {1.3, 2.0, 10.0}) {
@@ -82,7 +88,7 @@ TEST_F(LoadShedderTest, AnswersMostOfTheCapacityEarlyUnderOverload) {
   }
 }
 
-TEST_F(LoadShedderTest, TimeoutsAloneActivateTheLimit) {
+TEST_P(SeededLoadShedderTest, TimeoutsAloneActivateTheLimit) {
   max_queue_delay = 1h;
   run_load(2 * capacity, 2s);
   EXPECT_GT(run_load(2 * capacity, 5s).timely_count, 0.9 * capacity * 5);
@@ -121,7 +127,7 @@ TEST_F(LoadShedderTest, IdlePeriodLiftsTheLimit) {
   EXPECT_EQ(run_load(100 * capacity, 1ms).shed_count, 0);
 }
 
-TEST_F(LoadShedderTest, BurstsAndStallsDoNotActivateTheLimit) {
+TEST_P(SeededLoadShedderTest, BurstsAndStallsDoNotActivateTheLimit) {
   for (int index = 0; index < 20; ++index) {
     EXPECT_EQ(run_load(capacity / 2, 500ms).shed_count, 0);
     EXPECT_EQ(run_load(10 * capacity, 30ms).shed_count, 0);
@@ -137,7 +143,7 @@ TEST_F(LoadShedderTest, SlowNetworkDoesNotActivateTheLimit) {
   }
 }
 
-TEST_F(LoadShedderTest, LimitEndsWithTheFaultThatActivatedIt) {
+TEST_P(SeededLoadShedderTest, LimitEndsWithTheFaultThatActivatedIt) {
   for (const Duration delay : {21ms, 30ms, 60ms, 100ms}) {
     for (const double rate : {250, 350, 500, 1500}) {
       for (const double fault_capacity : {5, 100}) {
