@@ -6,4 +6,11 @@
 
 **Cause.** The leader swaps a learner in once it has caught up with the log, and does not know the state of its aggregates. With another warm replica, gateways prefer that one, so only a partition with one replica is affected.
 
-**Status.** Open. The commands now wait for the build, but the swap does not. A fix needs that state in the replicas' reports to the leader, and was not tried. No test shows it.
+**Fix.** The learner of a partition with one replica reports `kRecovering` until it has built the aggregates of the stored query sets, for at most 3 minutes. The leader already waits for that state, so no message changes.
+A server that has not been sent any sets waits for them during the first second after its start. Without that, a drain directly after `add-node` was still cold in 11 of 20 runs.
+
+**Rejected.** Waiting in every move would delay the rebuild of lost replicas, whose partitions have warm ones.
+
+**Cost.** Such a move lasts as long as the build, also if the old replica fails meanwhile, and up to 1 s longer for a target that has just started.
+
+**Test.** `test_only_replica_moves_with_its_aggregates`.

@@ -8,9 +8,14 @@
 #include <vector>
 
 #include "base/ids.h"
+#include "base/time.h"
 #include "rpc/message_types.h"
 
 namespace epochgraph {
+
+// Bounds each wait for a build. Afterwards, slow answers for the largest hubs are
+// better than none for anybody.
+inline constexpr Duration kMaxAggregateDelay = 180s;
 
 struct AggregateRequest {
   static constexpr MessageType kType = MessageType::kAggregateRequest;

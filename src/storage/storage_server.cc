@@ -39,9 +39,7 @@ class StorageServer::Components final : private StorageEvents {
                      }),
         reporter_(context_, hosting_, replica_set_,
                   [this](ProgressReport& report, ReportReceivers& receivers) {
-                    if (manager_) return manager_->append_progress(report, receivers);
-                    for (ReplicaProgress& replica : report.replicas)
-                      replica.is_progressing = !context_.waits.is_waiting(WaitingWork::kEpoch);
+                    complete_report(report, receivers);
                   }),
         leases_(context_.loop, replica_set_),
         transfer_source_(context_, replica_set_),
@@ -107,6 +105,15 @@ class StorageServer::Components final : private StorageEvents {
 
  private:
   static constexpr Duration kPeriodicInterval = 1s;
+
+  void complete_report(ProgressReport& report, ReportReceivers& receivers) {
+    if (manager_) manager_->append_progress(report, receivers);
+    for (ReplicaProgress& replica : report.replicas) {
+      if (!manager_) replica.is_progressing = !context_.waits.is_waiting(WaitingWork::kEpoch);
+      // The leader completes a move only to a serving replica.
+      if (aggregates_.delays_move(replica.partition)) replica.state = ReplicaState::kRecovering;
+    }
+  }
 
   void register_read_handlers() {
     reader_.emplace(context_, context_.settings, get_shared_replicas());

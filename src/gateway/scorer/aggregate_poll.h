@@ -15,9 +15,6 @@
 
 namespace epochgraph {
 
-// Bounds each wait. Afterwards, slow answers for the largest hubs are better than none for anybody.
-inline constexpr Duration kMaxAggregateDelay = 180s;
-
 class AggregatePoll {
  public:
   struct Summary {

@@ -24,6 +24,8 @@ constexpr Duration kCheckInterval = 1s;
 constexpr Duration kWarningInterval = 1min;
 // The aggregates of a query outside of the stored sets are kept this long after its last use.
 constexpr Duration kObservedDuration = 10min;
+// If there are query sets, the gateways send them to a new server within this time.
+constexpr Duration kDemandTimeout = 1s;
 // A job that must wait for another one of its list is passed by this many.
 constexpr std::size_t kMaxPassedJobCount = 64;
 
@@ -63,6 +65,19 @@ void AggregateBuilder::append_samples(MetricSamples& samples) const {
                    unbuilt_count);
   writer.add_gauge("storage_oversized_aggregates", "Those of query sets that do not fit in memory.",
                    oversized_count);
+}
+
+// Gateways avoid a cold replica if its partition has others, so those moves need not wait.
+bool AggregateBuilder::delays_move(PartitionId partition) {
+  const std::vector<PartitionPlacement>& placements = hosting_.get_topology().partitions;
+  if (partition.value >= placements.size() || placements[partition.value].replicas.size() != 1 ||
+      std::ranges::count(placements[partition.value].learners, context_.server_id) == 0) {
+    return false;
+  }
+  if (!demand_.has_stored_texts()) return context_.loop.get_time() < start_time_ + kDemandTimeout;
+  const StatePtr state = find_state(partition);
+  return state && state->is_cold && !is_built(*state, demand_.get_stored_texts()) &&
+         context_.loop.get_time() < state->creation_time + kMaxAggregateDelay;
 }
 
 void AggregateBuilder::handle_request(ServerId sender, const AggregateRequest& request) {
@@ -124,7 +139,7 @@ auto AggregateBuilder::find_state(PartitionId partition) -> StatePtr {
   if (!replica->is_serving() || replica->is_disputed() || replica->is_dropped()) return nullptr;
   StatePtr& state = states_[partition];
   if (!state || state->replica.lock() != replica)
-    state = std::make_shared<ReplicaState>(ReplicaState{replica});
+    state = std::make_shared<ReplicaState>(ReplicaState{replica, context_.loop.get_time()});
   return state;
 }
 

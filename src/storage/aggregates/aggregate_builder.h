@@ -24,10 +24,14 @@ class AggregateBuilder {
 
   void start_service();
   void append_samples(MetricSamples& samples) const;
+  // True if this server is about to take over the only replica of `partition`, and is still
+  // building the aggregates of the stored query sets, for at most kMaxAggregateDelay.
+  bool delays_move(PartitionId partition);
 
  private:
   struct ReplicaState {
     std::weak_ptr<Replica> replica;
+    MonotonicTime creation_time;
     AggregateSchedule schedule;
     bool is_cold = true;  // See AggregateBuildState.
     bool is_searching = false;
@@ -83,6 +87,7 @@ class AggregateBuilder {
   StorageContext& context_;
   const HostingCatalog& hosting_;
   ReplicaSet& replica_set_;
+  const MonotonicTime start_time_ = context_.loop.get_time();
   AggregateDemand demand_;
   std::map<PartitionId, StatePtr> states_;
   std::deque<Job> updates_;

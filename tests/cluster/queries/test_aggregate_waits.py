@@ -1,6 +1,7 @@
 """The operator's commands end only once the replicas have the aggregates of the query sets."""
 
 import signal
+from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
@@ -19,6 +20,12 @@ SCHEMA = {
     },
 }
 QUERY_COUNT = 24
+# With distinct amounts, their build outlasts the copy of the replica.
+COSTLY_QUERIES = [
+    "MATCH (:Merchant {id: 1})<-[p:PAID]-() "
+    f"RETURN sum(size([x IN range(p.amount, p.amount + 20) WHERE x % {index + 2} = 0]))"
+    for index in range(12)
+]
 SETTINGS = {"shutdown_delay_ms": 0}
 LAYOUT = {"partitions": 1, "replicas": 1, "storage_nodes": 1, "sequencers": 1, "gateways": 1}
 
@@ -36,7 +43,7 @@ def start_hub_cluster(start_cluster, tmp_path):
         client = cluster.create_client()
         client.put_schema(SCHEMA)
         path = tmp_path / "payments.csv"
-        rows = [f"{each % 100},1,{each},2\n" for each in range(EDGE_COUNT)]
+        rows = [f"{each % 100},1,{each},{each}\n" for each in range(EDGE_COUNT)]
         path.write_text("".join(["from,to,id,amount\n", *rows]))
         run_command("import", "--url", cluster.get_url(), "--edges", f"PAID:Card:Merchant={path}")
         target = "/v1/query-sets/checkout?timeout_ms=50000"
@@ -85,3 +92,29 @@ def test_drain_ends_with_the_aggregates_of_the_new_replica(start_hub_cluster) ->
     run_command("nodes", "drain", old_id, "--url", cluster.get_url())
     cluster.signal_nodes([old_id], signal.SIGKILL)
     assert are_aggregates_built(cluster.create_client(), 1)
+
+
+@pytest.mark.parametrize("is_target_new", [False, True])
+def test_only_replica_moves_with_its_aggregates(start_hub_cluster, is_target_new: bool) -> None:
+    cluster = start_hub_cluster(storage_nodes=1 if is_target_new else 2)
+    client = cluster.create_client()
+    [old_id] = [node["id"] for node in cluster.get_nodes("storage") if node["partitions"]]
+    query_set = {"queries": [{"query": query} for query in COSTLY_QUERIES]}
+    target = "/v1/query-sets/checkout?timeout_ms=50000"
+    client.send_request("PUT", target, query_set).get_success_body()
+    if is_target_new:
+        run_command("cluster", "add-node", "--dir", cluster.directory, "--role", "storage")
+
+    def count_edges_read() -> int:
+        queries = [{"query": f"PROFILE {query}"} for query in COSTLY_QUERIES]
+        request = {"queries": queries, "timeout_ms": 50_000}
+        body = client.send_request("POST", "/v1/queries", request).get_success_body()
+        return max(result["profile"]["edges_read"] for result in body["results"])
+
+    assert count_edges_read() < EDGE_COUNT // 4
+    with ThreadPoolExecutor(1) as executor:
+        drain = executor.submit(run_command, "nodes", "drain", old_id, "--url", cluster.get_url())
+        while not drain.done():
+            assert count_edges_read() < EDGE_COUNT // 4
+        drain.result()
+    assert count_edges_read() < EDGE_COUNT // 4
