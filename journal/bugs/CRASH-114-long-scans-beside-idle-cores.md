@@ -13,3 +13,4 @@
 **Not fixed.** One read still uses one core, so 5 million edges at 3.6 µs each take 18 s however idle the machine is.
 
 **Tests.** `ScanRunnerTest`, `ContentionPacerTest`, and `StorageReaderTest.ReadsExactSnapshotsOnTheThreadsOfLongReads`, which has real threads.
+`test_costly_scan_of_a_hub_uses_several_cores` is an expected failure for what is not fixed.

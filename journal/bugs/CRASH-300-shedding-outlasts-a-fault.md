@@ -34,3 +34,11 @@ Two older tests of the model depend on their seed, before and after: timeouts al
 | 6 ms away, timeout of 50 ms | For 2 s, and in two later sampled seconds |
 
 On the queueing model, 3,680 faults with different bursts, distances, capacities and rates left the limit active 1,967 times. After 20 s one run still refused over 1%: 200 requests/s in bursts every 50 ms, at a capacity of 1,000. That is not fixed.
+
+**An attempt to reproduce that on real processes failed, so it has no expected failure.** One gateway and one storage node got 8 to 12 requests of 16 queries every 50 ms, with a timeout of 200 ms. A burst took 6 to 43 ms. Each run lasted 18 s.
+
+| Fault | Runs | Result |
+| --- | --- | --- |
+| Ten times the queries for 3 s | 4 | Shedding refused 58 to 161 requests a second, and none from the first second after the fault. |
+| A pause of the storage node for 1 or 3 s | 18 | At most 19 refusals, all within 2 s of its end. |
+| Pauses of 48 in every 50 ms, for 3 s | 12 | No refusal, so shedding did not start. |

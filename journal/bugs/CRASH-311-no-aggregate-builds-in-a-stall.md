@@ -9,9 +9,10 @@
 **Fix.** After a second, a first build runs at the replica's newest epoch (`AggregateSchedule::select_run_epoch`). Updates still follow the closed epoch.
 The report suggested moving them too, but a sliding window goes back by at most 8,192 changes, so the default reads of a busy hub would have lost theirs.
 
-**What remains,** by reading: a list's log of changes starts with its first build. If the partition has changed since the closed epoch, default reads scan until closing resumes, as in 0.3.0.
+**What remains:** a list's log of changes starts with its first build. If the partition has changed since the closed epoch, default reads scan until closing resumes, as in 0.3.0.
 Such a replica reports `kAheadOfClosedEpoch`: nobody waits for it, but gateways prefer the others. If a stall outlasts `retention_ms`, the horizon may pass the aggregates when it ends, and they are built again.
 
 **Cost.** None.
 
 **Test.** `BuildsWhileClosingIsStalled` in `src/storage/aggregates/aggregate_builder_test.cc`. In the tester's script, both gateways were ready at the first probe.
+`test_stored_query_does_not_scan_a_hub_after_a_restart_in_a_stall` is an expected failure for what remains.

@@ -20,3 +20,4 @@ One run each of the tester's workload, with a split by degree instead of the pau
 **Cost.** None.
 
 **Test.** `MeasuresTheRateOfACatchUpInEpochTime` in `src/storage/log/hub_detector_test.cc`. The tester's script had no split, and 0 of 7,470 checkouts failed.
+`test_stored_query_does_not_scan_a_hub_during_its_split` is an expected failure for what remains. It depends on a race.
