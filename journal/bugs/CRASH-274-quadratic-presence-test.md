@@ -6,11 +6,12 @@
 
 **Cause.** For each element without the field, the presence test searched the list for one with it.
 
-**Fix.** The test searches once for each field, and binds the results outside the iteration.
+**Fix.** The test searches once for each field, and binds the results outside the iteration of its variable. In a `when`, that holds for every quantifier, list comprehension and `reduce`.
+The search then reaches elements that a guard skips, such as `"N/A"`, so a presence test takes a path that cannot be read as absent. Before, such an element could make a valid message invalid.
 
-**Cost.** A migrated text has one more quantifier.
+**Cost.** A migrated text has one more quantifier. With 1,477 random conditions and 40 messages, this change altered no result.
 
-**Open.** A `when` with a list comprehension, or with a quantifier that is nested or has `AND`, `OR`, `CASE` or `coalesce`, still searches for each element. An earlier search could fail at an element that a guard skips; no fix was tried.
-`test_compound_condition_takes_a_long_list` in `tests/known_bugs/test_kafka_mapping.py` shows it.
+**Test.** `QuantifierOverALongListStaysWithinTheStepLimit`, `CompoundConditionOverALongListStaysWithinTheStepLimit` and `SearchForAFieldIgnoresGuardedElements`.
 
-**Test.** `QuantifierOverALongListStaysWithinTheStepLimit`.
+**Open.** In a compound condition, a path with a computed key, such as `i[toLower(value.field)]`, is still searched for each element: the computation may fail outside its guard, or read an inner variable.
+`test_computed_key_takes_a_long_list` in `tests/known_bugs/test_kafka_mapping.py` shows it.

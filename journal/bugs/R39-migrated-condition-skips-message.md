@@ -32,3 +32,29 @@ Their presence tests have a few more steps.
 
 **Open.** The shortest remaining cases nest a selection from a list that the expression builds in `nullIf`, `coalesce` or `reduce`. 0.2.1 judged them by flags that one subexpression left for the next, which the presence tests do not have.
 Restoring its evaluator would be exact, but would bring back its [bugs](../design/mapping-absent-fields.md#migration). `tests/known_bugs/test_kafka_mapping.py` has one case.
+
+## Renamed fields of list elements
+
+**Found by** a comparison with the binary of 0.2.1 that also counted its invalid messages, which the record omits.
+
+**Symptom.** After `a` was renamed in every element, `head([i IN value.items | i.a]) > 1`, a `reduce` over `i.a`, and `size([i IN value.items WHERE i.a > 1]) > 0` skipped every message. 0.2.1 reported them.
+
+**Cause.** The presence tests of a selection and of `reduce` did not know their variable's list, and took its fields as present. A filter gives an empty list and not a null, so no test applied.
+
+**Fix.** The first two search the list. For the third, a second test evaluates the condition with null in place of such an empty list, as 0.2.1 did. Its failure does not make the message invalid.
+
+**Failed attempt.** For a filter of any list, that test made recorded messages invalid that 0.2.1 accepted. It is therefore limited to a list that is a path.
+
+**Cost.** One more evaluation of a condition with a filter, for a message that matches no entry.
+
+The generator of `scripts/record-legacy-mappings` gave 2,902 conditions with an iteration, from the seeds 33 and 34, which did not guide the change. Each got 40 messages.
+
+| Results | Before | After |
+| --- | --- | --- |
+| 0.2.1 reported a missing field, and so does the migration | 19,223 | 19,716 |
+| 0.2.1 reported a missing field, and the message is skipped | 1,983 | 1,490 |
+| 0.2.1 skipped the message, and it is invalid | 54 | 54 |
+
+**Test.** `RenamedFieldOfListElementsMustMatchAnEntry`.
+
+**Open.** A field that only some elements have counts as present, and a filter inside an iteration, `coalesce` or a null test is not judged.

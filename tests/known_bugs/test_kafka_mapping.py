@@ -135,11 +135,8 @@ def test_migrated_null_removes_its_property(tmp_path: Path, kafka) -> None:  # n
 
 
 @expect_bug("CRASH-274")
-def test_compound_condition_takes_a_long_list(tmp_path: Path, kafka) -> None:  # noqa: F811
-    entry = upsert_node(("Account", 1)) | {
-        "when": "any(i IN value.items WHERE i.a > 1 AND i.b = 1)"
-    }
-    items = [{"b": 1}] * 2000 + [{"a": 0}]
-    require_fix(
-        preview_legacy_entry(tmp_path, kafka.brokers, entry, {"items": items})["error"] is None
-    )
+def test_computed_key_takes_a_long_list(tmp_path: Path, kafka) -> None:  # noqa: F811
+    condition = "any(i IN value.items WHERE i[toLower(value.field)] > 1 AND i.b = 1)"
+    entry = upsert_node(("Account", 1)) | {"when": condition}
+    value = {"field": "A", "items": [{"b": 1}] * 2000 + [{"a": 0}]}
+    require_fix(preview_legacy_entry(tmp_path, kafka.brokers, entry, value)["error"] is None)

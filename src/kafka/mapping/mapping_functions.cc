@@ -96,6 +96,14 @@ Value read_path(FunctionArguments arguments, const FunctionContext& context) {
   return *member;
 }
 
+// A presence test searches list elements that a guard of its condition skips, such as "N/A".
+template <PathMode kMode>
+Value read_path_or_absent(FunctionArguments arguments, const FunctionContext& context) {
+  Result<Value> value = catch_error([&] { return read_path<kMode>(arguments, context); });
+  if (value) return *std::move(value);
+  return kMode == PathMode::kPresence ? Value::make_bool(false) : Value();
+}
+
 bool has_failed_conversion(const Value& input, const Value& result) {
   if (!result.is_list()) return result.is_null() && !input.is_null();
   return !std::ranges::equal(input.get_elements(), result.get_elements(), {}, &Value::is_null,
@@ -227,6 +235,7 @@ Value get_computed_root_name(FunctionArguments arguments, const FunctionContext&
 
 struct CheckInserter {
   bool checks_time_units = true;
+  bool is_presence_test = false;
   // See find_forwarded_value. If set, a computed root may be or contain a tombstone.
   std::optional<Expression> forwarded_value;
   bool checks_comparisons = true;
@@ -235,7 +244,8 @@ struct CheckInserter {
     std::vector<Expression>& operands = expression.operands;
     if (is_call_of(expression, kUncheckedFunction)) {
       expression = Expression(std::move(operands[0]));
-      CheckInserter{checks_time_units, forwarded_value, false}.add_checks(expression);
+      CheckInserter{checks_time_units, is_presence_test, forwarded_value, false}.add_checks(
+          expression);
     } else if (is_call_of(expression, kHasFunction) || is_call_of(expression, kOptionalFunction)) {
       if (!is_member_access(operands[0])) {
         throw_error(ErrorCode::kInvalidRequest,
@@ -274,6 +284,8 @@ struct CheckInserter {
     operands.push_back(std::move(*root));
     std::ranges::reverse(operands);
     for (Expression& operand : operands) add_checks(operand);
+    if (is_presence_test && kMode != PathMode::kRequired)
+      return make_check_call<read_path_or_absent<kMode>>(type, std::move(operands));
     return make_check_call<read_path<kMode>>(type, std::move(operands));
   }
 
@@ -339,8 +351,8 @@ bool is_member_access(const Expression& expression) {
   return expression.kind == ExpressionKind::kProperty || is_call_of(expression, kSubscriptFunction);
 }
 
-void add_runtime_checks(Expression& expression, bool checks_time_units) {
-  CheckInserter inserter{checks_time_units};
+void add_runtime_checks(Expression& expression, bool checks_time_units, bool is_presence_test) {
+  CheckInserter inserter{checks_time_units, is_presence_test};
   if (const Expression* variable = find_forwarded_value(expression))
     inserter.forwarded_value = *variable;
   inserter.add_checks(expression);

@@ -39,7 +39,8 @@ bool is_call_of(const Expression& expression, std::string_view function_name);
 bool is_member_access(const Expression& expression);
 
 // With `checks_time_units`, a datetime that is made from a number must pass check_time_unit.
-void add_runtime_checks(Expression& expression, bool checks_time_units);
+// With `is_presence_test`, has() and optional() take a path that cannot be read as absent.
+void add_runtime_checks(Expression& expression, bool checks_time_units, bool is_presence_test);
 
 // Fails for the timestamps that a number in another unit gives.
 void check_time_unit(TimestampMs timestamp);

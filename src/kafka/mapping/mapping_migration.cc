@@ -38,7 +38,7 @@ void refuse_new_functions(const ExpressionSyntax& expression) {
 class MappingMigrator {
  public:
   std::string migrate_entries(simdjson::dom::array entries,
-                              std::vector<std::string>* presence_tests) && {
+                              std::vector<PresenceTests>* presence_tests) && {
     for (const element entry : entries) {
       element condition;
       if (entry["when"].get(condition) != simdjson::SUCCESS) continue;
@@ -49,7 +49,10 @@ class MappingMigrator {
     for (const element entry : entries) write_event_fields(entry);
     writer_.end_array();
     if (presence_tests != nullptr) {
-      for (const element entry : entries) presence_tests->push_back(format_presence_test(entry));
+      for (const element entry : entries) {
+        presence_tests->push_back({format_presence_test(entry, ExpressionRole::kConditionPresence),
+                                   format_presence_test(entry, ExpressionRole::kFilterPresence)});
+      }
     }
     return std::move(json_);
   }
@@ -69,14 +72,13 @@ class MappingMigrator {
     return &entry->second;
   }
 
-  std::string format_presence_test(element entry) {
+  std::string format_presence_test(element entry, ExpressionRole role) {
     element condition;
     if (entry["when"].get(condition) != simdjson::SUCCESS) return "";
     const ExpressionSyntax* syntax = parse_expression(condition);
     if (syntax == nullptr) return "";
     const std::optional<ExpressionSyntax> test =
-        translate_legacy_expression(*syntax, ExpressionRole::kConditionPresence, condition_uses_)
-            .condition;
+        translate_legacy_expression(*syntax, role, condition_uses_).condition;
     return test ? format_mapping_expression(*test) : "";
   }
 
@@ -132,7 +134,7 @@ class MappingMigrator {
 }  // namespace
 
 Result<std::string> migrate_mapping(std::string_view legacy_json,
-                                    std::vector<std::string>* presence_tests) {
+                                    std::vector<PresenceTests>* presence_tests) {
   return catch_error([&] {
     simdjson::dom::parser parser;
     simdjson::dom::array entries;

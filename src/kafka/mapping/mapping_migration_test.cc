@@ -103,6 +103,49 @@ TEST_F(MappingMigrationTest, QuantifierOverALongListStaysWithinTheStepLimit) {
   EXPECT_EQ(test_condition("any(item IN value WHERE item.a > 1)", {{}, value}), "skipped");
 }
 
+TEST_F(MappingMigrationTest, CompoundConditionOverALongListStaysWithinTheStepLimit) {
+  std::string elements;
+  for (int index = 0; index < 5000; ++index) elements += R"({"b": 1},)";
+  const std::string with_field = '[' + elements + R"({"a": 0}])";
+  const std::string without_field = '[' + elements + "{}]";
+  for (const char* condition :
+       {"any(i IN value WHERE i.a > 1 AND i.b = 1)", "any(i IN value WHERE coalesce(i.a, i.c) > 1)",
+        "2 IN [i IN value | i.a]", "head([i IN value | i.a]) > 1",
+        "size([i IN value WHERE i.a > 1]) > 0", "any(x IN [1] WHERE any(i IN value WHERE i.a > x))",
+        "any(i IN value WHERE any(x IN [1, 2] WHERE i.a > x))"}) {
+    EXPECT_EQ(test_condition(condition, {{}, with_field}), "skipped") << condition;
+    EXPECT_THAT(test_condition(condition, {{}, without_field}), HasSubstr("no entry matches"))
+        << condition;
+  }
+}
+
+TEST_F(MappingMigrationTest, SearchForAFieldIgnoresGuardedElements) {
+  constexpr const char* kCondition = "any(i IN value WHERE i <> 'N/A' AND i.a > 1)";
+  for (const char* value : {R"(["N/A", null])", R"(["N/A", {"b": 1}, {"a": 0}])"})
+    EXPECT_EQ(test_condition(kCondition, {{}, value}), "skipped") << value;
+  EXPECT_THAT(test_condition(kCondition, {{}, R"(["N/A", {"b": 1}])"}),
+              HasSubstr("no entry matches"));
+  EXPECT_EQ(test_condition("any(i IN value WHERE any(k IN ['a'] WHERE i[k] > 1))",
+                           {{}, R"([{"b": 1}, {"a": 0}])"}),
+            "skipped");
+}
+
+TEST_F(MappingMigrationTest, RenamedFieldOfListElementsMustMatchAnEntry) {
+  for (const char* condition :
+       {"head([i IN value | i.a]) > 1", "reduce(s = 0, i IN value | s + i.a) > 1",
+        "size(value) > 0 AND size([i IN value WHERE i.a > 1]) > 0"}) {
+    EXPECT_THAT(test_condition(condition, {{}, R"([{"b": 2}])"}), HasSubstr("no entry matches"))
+        << condition;
+    for (const char* value : {"[]", R"([{"a": 0}])", R"([{"b": 2}, {"a": null}])"})
+      EXPECT_EQ(test_condition(condition, {{}, value}), "skipped") << condition << value;
+  }
+  // The second operand is false, or fails, although the condition does not evaluate it.
+  for (const char* value : {R"({"l": [{}], "n": 0})", R"({"l": [{}], "n": "x"})"}) {
+    EXPECT_EQ(test_condition("size([i IN value.l WHERE i.a]) > 0 AND value.n - 1 > 0", {{}, value}),
+              "skipped");
+  }
+}
+
 TEST_F(MappingMigrationTest, ChecksTheTimeUnitOnlyOfATtlProperty) {
   auto catalog = std::make_shared<Catalog>();
   catalog->schema = *parse_schema_json(R"({"nodes": {"A": {"id": "int"}}, "edges": {"E": {

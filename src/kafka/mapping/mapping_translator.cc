@@ -110,6 +110,10 @@ bool is_iteration(const Syntax& expression) {
          expression.kind == SyntaxKind::kQuantifier || expression.kind == SyntaxKind::kReduce;
 }
 
+bool is_filter(const Syntax& expression) {
+  return expression.kind == SyntaxKind::kListComprehension && !is_constant(expression.operands[1]);
+}
+
 // The legacy language could not attribute a null to one member in an expression with these.
 bool hides_null_origin(const Syntax& expression) {
   if (expression.kind != SyntaxKind::kListComprehension) return is_iteration(expression);
@@ -152,6 +156,12 @@ class Translator {
     is_property_ = role == ExpressionRole::kProperty;
     accepts_any_element_ = !is_property_;
     remaining_bytes_ = kMaxPresenceTestGrowth * (INT64_MAX - remaining_bytes_);
+    if (role == ExpressionRole::kFilterPresence) {
+      if (!contains_node(root_, is_filter)) return result;
+      if (Result<Syntax> test = catch_error([&] { return test_filters(); }))
+        result.condition = *std::move(test);
+      return result;
+    }
     Result<Syntax> test = catch_error([&] { return test_value_or_presence(root_); });
     if (!test) {
       remaining_bytes_ = INT64_MAX;
@@ -184,6 +194,7 @@ class Translator {
 
   // Unless `is_strict`, an absent field is null.
   Syntax translate_value(const Syntax& expression, bool is_strict = false) {
+    if (nulls_undecided_filters_ && is_iteration(expression)) return translate_filter(expression);
     charge_node(expression);
     Syntax result = copy_without_operands(expression);
     for (const Syntax& operand : expression.operands)
@@ -200,6 +211,29 @@ class Translator {
     if (!result.name.ends_with("List")) return make_call(name, std::move(result.operands[0]));
     return make_node(SyntaxKind::kListComprehension, "element", std::move(result.operands[0]),
                      make_true(), make_call(name, make_variable("element")));
+  }
+
+  // Null if `iteration` filters a path, and is empty because its WHERE reads an absent field.
+  Syntax translate_filter(const Syntax& iteration) {
+    nulls_undecided_filters_ = false;
+    Syntax value = translate_value(iteration);
+    if (is_filter(iteration) && requires_all_fields(iteration.operands[0])) {
+      Syntax has_element = make_node(SyntaxKind::kQuantifier, iteration.name,
+                                     translate_value(iteration), make_true());
+      has_element.quantifier = Quantifier::kAny;
+      Syntax is_decided =
+          make_or(std::move(has_element), test_iteration(iteration, /*tests_projection=*/false));
+      value = make_node(SyntaxKind::kCase, "", std::move(is_decided), std::move(value),
+                        make_constant({}));
+    }
+    nulls_undecided_filters_ = true;
+    return value;
+  }
+
+  Syntax test_filters() {
+    Syntax is_null = make_null_test(translate_value(root_), UnaryOperator::kIsNull);
+    nulls_undecided_filters_ = true;
+    return make_or(test_non_null(root_), std::move(is_null));
   }
 
   Syntax test_non_null(const Syntax& expression) {
@@ -295,8 +329,9 @@ class Translator {
 
   // True if `path` exists for some value of its root, the local variable `name`.
   Syntax test_any_element(const Syntax& path, const std::string& name) {
-    const Syntax* list =
-        std::ranges::find(locals_.rbegin(), locals_.rend(), name, &LocalVariable::name)->list;
+    const auto local =
+        std::ranges::find(locals_.rbegin(), locals_.rend(), name, &LocalVariable::name);
+    const Syntax* list = local->list;
     // In this scope, `name` would shadow a variable that the list reads.
     if (list == nullptr || contains_node(*list, [&](const Syntax& node) {
           return node.kind == SyntaxKind::kVariable && node.name == name;
@@ -310,9 +345,36 @@ class Translator {
     Syntax test =
         make_node(SyntaxKind::kQuantifier, name, translate_value(*list), std::move(has_path));
     test.quantifier = Quantifier::kAny;
-    if (!bound_tests_) return test;
-    bound_tests_->push_back(std::move(test));
-    return make_element(make_variable(choose_unused_name("fields")), std::ssize(*bound_tests_) - 1);
+    // Outside the iteration, an inner variable is undefined, and a guarded computation may fail.
+    const auto needs_this_scope = [&](const Syntax& node) {
+      if (node.kind != SyntaxKind::kVariable) return !is_member_access(node) && !is_constant(node);
+      return std::ranges::find(locals_.rbegin(), local, node.name, &LocalVariable::name) != local;
+    };
+    if (!local->is_plain_quantifier && contains_node(path, needs_this_scope)) return test;
+    local->bound_tests.push_back(std::move(test));
+    return make_element(make_variable(choose_bound_tests_name(locals_.rend() - local - 1)),
+                        std::ssize(local->bound_tests) - 1);
+  }
+
+  // `depth` is the index of the iteration's variable in `locals_`.
+  std::string choose_bound_tests_name(std::ptrdiff_t depth) const {
+    return choose_unused_name(depth == 0 ? "fields" : fmt::format("fields{}", depth));
+  }
+
+  // Returns the bound tests of the innermost variable.
+  std::vector<Syntax> pop_local() {
+    std::vector<Syntax> bound_tests = std::move(locals_.back().bound_tests);
+    locals_.pop_back();
+    return bound_tests;
+  }
+
+  // Evaluates `bound_tests`, a result of pop_local, once for `test`.
+  Syntax bind_tests(std::vector<Syntax> bound_tests, Syntax test) const {
+    if (bound_tests.empty()) return test;
+    Syntax list{.kind = SyntaxKind::kList};
+    list.operands = std::move(bound_tests);
+    return make_node(SyntaxKind::kQuantifier, choose_bound_tests_name(std::ssize(locals_)),
+                     make_node(SyntaxKind::kList, "", std::move(list)), std::move(test));
   }
 
   // Applies the selection to the presence tests of the members.
@@ -324,13 +386,14 @@ class Translator {
     if (is_true(collection_test) || depends_on_all_members_)
       return make_and(std::move(test), std::move(collection_test));
     Syntax member_tests = copy_without_operands(collection);
+    std::vector<Syntax> bound_tests;
     if (collection.kind == SyntaxKind::kListComprehension) {
       test = make_and(std::move(test), test_presence(collection.operands[0]));
-      locals_.push_back({collection.name, make_true()});
+      locals_.push_back({collection.name, make_true(), collection.operands.data()});
       member_tests.operands = {translate_value(collection.operands[0]),
                                translate_value(collection.operands[1]),
                                test_presence(collection.operands[2])};
-      locals_.pop_back();
+      bound_tests = pop_local();
     } else {
       for (const Syntax& member : collection.operands)
         member_tests.operands.push_back(test_presence(member));
@@ -338,6 +401,7 @@ class Translator {
     Syntax selected = translate_value(selection);
     (is_call_of(selected, kOptionalFunction) ? selected.operands[0] : selected).operands[0] =
         std::move(member_tests);
+    selected = bind_tests(std::move(bound_tests), std::move(selected));
     // No member affects the result of a null key.
     if (is_property_ && selection.operands.size() > 1 && !is_constant(selection.operands[1])) {
       collection_test =
@@ -348,29 +412,23 @@ class Translator {
                     make_call("coalesce", std::move(selected), std::move(collection_test)));
   }
 
-  Syntax test_iteration(const Syntax& iteration) {
+  Syntax test_iteration(const Syntax& iteration, bool tests_projection = true) {
     const std::vector<Syntax>& operands = iteration.operands;
-    if (is_plain_quantifier(iteration)) bound_tests_.emplace();
-    locals_.push_back({iteration.name, make_true(), operands.data()});
+    locals_.push_back(
+        {iteration.name, make_true(), operands.data(), is_plain_quantifier(iteration)});
     Syntax element_test = test_presence(operands[1]);
-    if (Syntax test = operands.size() > 2 ? test_presence(operands[2]) : make_true();
+    if (Syntax test =
+            tests_projection && operands.size() > 2 ? test_presence(operands[2]) : make_true();
         !is_true(test)) {
       element_test = make_and(std::move(element_test),
                               make_node(SyntaxKind::kCase, "", translate_value(operands[1]),
                                         std::move(test), make_true()));
     }
-    locals_.pop_back();
-    Syntax bound_tests = make_node(SyntaxKind::kList, "");
-    bound_tests.operands =
-        std::exchange(bound_tests_, std::nullopt).value_or(std::vector<Syntax>());
+    std::vector<Syntax> bound_tests = pop_local();
     if (is_true(element_test)) return test_presence(operands[0]);
     Syntax all_elements = make_node(SyntaxKind::kQuantifier, iteration.name,
                                     translate_value(operands[0]), std::move(element_test));
-    if (!bound_tests.operands.empty()) {
-      all_elements = make_node(SyntaxKind::kQuantifier, choose_unused_name("fields"),
-                               make_node(SyntaxKind::kList, "", std::move(bound_tests)),
-                               std::move(all_elements));
-    }
+    all_elements = bind_tests(std::move(bound_tests), std::move(all_elements));
     return make_and(test_presence(operands[0]),
                     make_call("coalesce", std::move(all_elements), make_true()));
   }
@@ -418,17 +476,20 @@ class Translator {
       return make_node(SyntaxKind::kList, "", translate_value(operand), test_presence(operand));
     };
     const std::string state = choose_unused_name(fmt::format("state{}", locals_.size()));
-    locals_.push_back({reduction.name, make_true()});
+    locals_.push_back({reduction.name, make_true(), operands.data()});
     locals_.push_back({reduction.names[0], make_element(make_variable(state), 1)});
     Syntax step = make_node(SyntaxKind::kListComprehension, reduction.names[0],
                             make_node(SyntaxKind::kList, "", make_element(make_variable(state), 0)),
                             make_true(), make_pair(operands[2]));
-    locals_.resize(locals_.size() - 2);
+    locals_.pop_back();
+    std::vector<Syntax> bound_tests = pop_local();
     Syntax pairs = make_node(SyntaxKind::kReduce, reduction.name, translate_value(operands[0]),
                              make_pair(operands[1]), make_element(std::move(step), 0));
     pairs.names = {state};
-    return make_and(test_presence(operands[0]),
-                    make_call("coalesce", make_element(std::move(pairs), 1), make_true()));
+    return make_and(
+        test_presence(operands[0]),
+        make_call("coalesce", bind_tests(std::move(bound_tests), make_element(std::move(pairs), 1)),
+                  make_true()));
   }
 
   // A THEN is judged alone. A null default also depends on the tests, including
@@ -533,7 +594,11 @@ class Translator {
   struct LocalVariable {
     std::string name;
     Syntax presence_test;
-    const Syntax* list = nullptr;  // Of a comprehension or a quantifier.
+    const Syntax* list = nullptr;  // Null for the accumulator of a reduce.
+    bool is_plain_quantifier = false;
+    // The results of test_any_element, which are evaluated outside the iteration, because a search
+    // for each element would take quadratic time.
+    std::vector<Syntax> bound_tests;
   };
 
   const Syntax& root_;
@@ -542,9 +607,7 @@ class Translator {
   const bool has_iteration_;
   bool is_property_ = false;
   bool accepts_any_element_ = false;
-  // Set inside a plain quantifier: the results of test_any_element, which are evaluated outside it,
-  // because a search for each element would take quadratic time.
-  std::optional<std::vector<Syntax>> bound_tests_;
+  bool nulls_undecided_filters_ = false;
   std::vector<LocalVariable> locals_;  // The innermost is last.
   std::int64_t remaining_bytes_ = INT64_MAX;
 };

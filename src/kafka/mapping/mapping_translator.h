@@ -8,7 +8,16 @@
 namespace epochgraph {
 
 // kConditionPresence is as kProperty, but a field that some element of its list has is present.
-enum class ExpressionRole : std::uint8_t { kCondition, kId, kProperty, kConditionPresence };
+// kFilterPresence gives a test that is false if a condition depends on a list comprehension which
+// is empty because its WHERE reads an absent field. It may evaluate more than the condition, and
+// fail.
+enum class ExpressionRole : std::uint8_t {
+  kCondition,
+  kId,
+  kProperty,
+  kConditionPresence,
+  kFilterPresence
+};
 
 struct TranslatedExpression {
   ExpressionSyntax value;

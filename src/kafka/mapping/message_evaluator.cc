@@ -69,7 +69,7 @@ MessageEvaluator::MessageEvaluator(CatalogPtr catalog, const MappingOptions& opt
 }
 
 MappingExpression MessageEvaluator::compile_text(std::string_view text, TypeSet expected_types,
-                                                 bool checks_time_units) {
+                                                 bool checks_time_units, bool is_presence_test) {
   const ValueLimitScope limit_scope(kValueLimits);
   BoundMappingExpression bound = bind_mapping_expression(text, context_.get_schema());
   const TypeSet types = bound.expression.type.types;
@@ -81,7 +81,7 @@ MappingExpression MessageEvaluator::compile_text(std::string_view text, TypeSet 
   collect_field_names(bound.expression, false);
   if (field_names_.all_names.contains("before") || field_names_.all_names.contains("after"))
     is_debezium_ = is_debezium_.value_or(true);
-  MappingExpression compiled{compile_bound_expression(bound, checks_time_units),
+  MappingExpression compiled{compile_bound_expression(bound, checks_time_units, is_presence_test),
                              find_value_path(bound.expression),
                              is_call_of(bound.expression, kOptionalFunction)};
   const std::vector<std::string> path = find_discriminator_path(bound.expression);
@@ -99,8 +99,9 @@ MappingExpression MessageEvaluator::compile_text(std::string_view text, TypeSet 
 }
 
 PlanExpression MessageEvaluator::compile_bound_expression(BoundMappingExpression bound,
-                                                          bool checks_time_units) {
-  add_runtime_checks(bound.expression, checks_time_units);
+                                                          bool checks_time_units,
+                                                          bool is_presence_test) {
+  add_runtime_checks(bound.expression, checks_time_units, is_presence_test);
   QueryPlan plan{.catalog = empty_plan_.catalog, .query = std::move(bound.query)};
   PlanBuilder builder(plan, settings_);
   PlanExpression compiled = compile_expression(builder, bound.expression);

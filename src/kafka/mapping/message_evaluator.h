@@ -25,7 +25,7 @@ class MessageEvaluator : private SubqueryResolver {
 
   // Fails if the value can have none of `expected_types`. Call it before the first load_message.
   MappingExpression compile_text(std::string_view text, TypeSet expected_types,
-                                 bool checks_time_units);
+                                 bool checks_time_units, bool is_presence_test = false);
   // The bytes of `message` stay valid until its last evaluation.
   void load_message(const SourceMessage& message);
   Value evaluate_expression(const MappingExpression& expression);
@@ -39,7 +39,8 @@ class MessageEvaluator : private SubqueryResolver {
     std::optional<Value> value;  // In the loaded message.
   };
 
-  PlanExpression compile_bound_expression(BoundMappingExpression bound, bool checks_time_units);
+  PlanExpression compile_bound_expression(BoundMappingExpression bound, bool checks_time_units,
+                                          bool is_presence_test = false);
   Value evaluate_plan(const PlanExpression& expression);
   std::optional<Value> resolve_subquery(std::uint32_t) override { return std::nullopt; }
   // Returns nullptr unless `expression` is `key`, `value` or `headers`, followed by any number of

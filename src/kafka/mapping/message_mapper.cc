@@ -36,6 +36,7 @@ struct MappingEntry {
   std::optional<MappedExpression> condition;
   // Of a migrated condition: false if an absent field makes that null.
   std::optional<MappedExpression> presence_test;
+  std::optional<MappedExpression> filter_test;  // See PresenceTests.
   std::vector<MappedField> fields;
   std::string trailing_json;
   Record record;  // Of the event, without the values of `fields`.
@@ -280,7 +281,7 @@ Result<std::unique_ptr<MessageMapper>> MessageMapper::compile_mapping(
   return catch_error([&] {
     simdjson::dom::parser parser;
     simdjson::dom::array entries;
-    std::vector<std::string> presence_tests;
+    std::vector<PresenceTests> presence_tests;
     const std::string json = options.is_legacy
                                  ? get_or_throw(migrate_mapping(mapping_json, &presence_tests))
                                  : std::string(mapping_json);
@@ -296,10 +297,16 @@ Result<std::unique_ptr<MessageMapper>> MessageMapper::compile_mapping(
     }
     for (std::size_t index = 0; index < presence_tests.size(); ++index) {
       MappingEntry& entry = mapper->entries_[index];
-      if (presence_tests[index].empty() || !entry.condition) continue;
-      entry.presence_test = {
-          entry.condition->description,
-          mapper->evaluator_->compile_text(presence_tests[index], ValueType::kBool, false)};
+      const auto compile_test = [&](const std::string& text) -> std::optional<MappedExpression> {
+        if (text.empty() || !entry.condition) return std::nullopt;
+        return MappedExpression{entry.condition->description,
+                                mapper->evaluator_->compile_text(text, ValueType::kBool, false,
+                                                                 /*is_presence_test=*/true)};
+      };
+      entry.presence_test = compile_test(presence_tests[index].condition_test);
+      // A stored mapping must stay valid even if this test exceeds a limit of the parser.
+      if (auto test = catch_error([&] { return compile_test(presence_tests[index].filter_test); }))
+        entry.filter_test = *std::move(test);
     }
     return mapper;
   });
@@ -316,6 +323,15 @@ void MessageMapper::check_condition_fields() {
     if (test_condition(entry.presence_test)) continue;
     throw_error(kInvalid, "{}: it reads a field that the message lacks, and no entry matches",
                 entry.presence_test->description);
+  }
+  for (const MappingEntry& entry : entries_) {
+    if (!entry.filter_test) continue;
+    // As in release 0.2.1, a failure of this test does not make the message invalid.
+    const Result<bool> is_decided = catch_error([&] { return test_condition(entry.filter_test); });
+    if (!is_decided || *is_decided) continue;
+    throw_error(kInvalid,
+                "{}: its WHERE reads a field that the message lacks, and no entry matches",
+                entry.filter_test->description);
   }
 }
 
