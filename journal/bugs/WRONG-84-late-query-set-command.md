@@ -20,8 +20,11 @@ It refuses a `command_epoch` for these subjects from before the epochs that it h
 `test_late_commands_yield_to_those_of_a_gateway_of_the_last_release` shows it.
 
 **Fourth fix.** A leader of 0.3.0 does not record the completion of a restore, which counts as a change of every subject. An upgraded gateway now infers it from the position of the completion stream.
-`CompletionOfARestoreChangesEverySubject` shows it. The begin and the cancellation of a restore are not inferred: below version 5 an incomplete restore refuses the history's update, so a gateway could not tell a repetition of its own command from a late copy.
+`CompletionOfARestoreChangesEverySubject` shows it.
+
+**Fifth fix.** The begin and the cancellation of a restore are inferred from the keys of its runs. Below version 5 an incomplete restore refuses the history's update, so a gateway cannot tell a repetition from a late copy, and refuses both.
+`restore` then sends its command again with a new epoch; a `restore --abort` that has failed over may have to be repeated. `test_late_cancellation_yields_to_a_restore_through_the_last_release` shows it.
 
 **Open.** A command of a gateway of 0.3.0 that changes nothing leaves no trace in the log, so no upgraded node can know of it; `tests/upgrade/test_commands.py` has the expected failure.
 A copy that has passed its gateway's check before the other command is not refused either, because only the leader can refuse it. A leader of 0.3.0 takes no condition on a schema, and one key as that of a metadata update.
-A query set would need two: its history, for a command of an upgraded gateway that changes nothing, and its value, for one of a gateway of 0.3.0. This case and the begin of a restore have no test.
+A query set would need two: its history, for a command of an upgraded gateway that changes nothing, and its value, for one of a gateway of 0.3.0. This case has no test.

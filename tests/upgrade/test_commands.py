@@ -8,6 +8,7 @@ import pytest
 
 from harness.client import wait_until
 from harness.cluster import BINARY, Cluster, run_command
+from harness.commands import kill_command_at_request
 from harness.markers import BugIsPresent, expect_bug
 from upgrade.test_upgrade import get_cluster_version, restart_node, select_binary  # noqa: F401
 
@@ -107,6 +108,27 @@ def test_late_commands_yield_to_those_of_a_gateway_of_the_last_release(
     check_late_commands()
     target = f"/v1/query-sets/other?command_epoch={epoch}"
     mixed_cluster.create_client(0).send_request("PUT", target, query_set).get_success_body()
+
+
+def test_late_cancellation_yields_to_a_restore_through_the_last_release(
+    mixed_cluster: Cluster, tmp_path: Path
+) -> None:
+    def is_restoring() -> bool:
+        reply = client.send_request("POST", "/v1/query", {"query": "RETURN 1"})
+        return "restoring_backup_epoch" in reply.body.get("error", {})
+
+    client, directory = mixed_cluster.create_client(0), tmp_path / "backup"
+    run_command("backup", "--to", directory, "--url", mixed_cluster.get_url(0))
+    epoch = fetch_epoch(mixed_cluster)
+    kill_command_at_request(
+        mixed_cluster.create_client(1).address, "/v1/restore", 2, "restore", "--from", directory
+    )
+    wait_until(is_restoring, "begin of the restore")
+    reply = client.send_request("DELETE", f"/v1/restore?command_epoch={epoch}")
+    assert reply.error_code == "SEQUENCE_CONFLICT"
+    run_command("restore", "--abort", "--url", mixed_cluster.get_url(0))
+    wait_until(lambda: not is_restoring(), "cancellation of the restore")
+    run_command("restore", "--from", directory, "--url", mixed_cluster.get_url(0))
 
 
 @expect_bug("WRONG-84")

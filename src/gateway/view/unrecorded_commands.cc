@@ -39,6 +39,7 @@ void UnrecordedCommands::record_epoch(const Catalog& previous, const EpochSummar
     change_epochs_[std::string(subject)] = summary.epoch;
   };
   for (const MetadataUpdate& update : summary.metadata) {
+    if (update.key.starts_with(kPendingRestorePrefix)) record_change(kRestoreSubject);
     if (!update.key.starts_with(kQuerySetPrefix)) continue;
     record_change(std::string(kQuerySetSubjectPrefix) + update.key.substr(kQuerySetPrefix.size()));
   }
@@ -60,7 +61,7 @@ Status UnrecordedCommands::check_subject(std::string_view subject, Epoch epoch) 
     return make_conflict_error("a restore has changed", subject, epoch);
   const bool is_inferred = subject.starts_with(kQuerySetSubjectPrefix) ||
                            subject == kSchemaSubject || subject == kNodesSubject ||
-                           subject == kLoadSubject;
+                           subject == kLoadSubject || subject == kRestoreSubject;
   if (is_inferred && base_epoch_ > epoch)
     return make_conflict_error("a gateway of an earlier release may have changed", subject, epoch);
   return {};
