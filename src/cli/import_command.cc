@@ -166,7 +166,7 @@ std::optional<ImportResult> import_through_log(const ImportOptions& options,
   // A run of 0.3.0 must be replayed with its own events.
   if (!may_be_legacy_import(choice.stream)) import.keep_stored_ttl();
   write_records(options, streams,
-                {input.exported_records, id_records,
+                {input.exported_records, import.get_assumed_records(), id_records,
                  ImportRecords::format_sum_records(identity, recorded_files, choice)});
   if (std::ranges::any_of(runs, may_be_legacy_import))
     write_records(options, streams, {{ImportRecords::format_completion_record(identity)}});

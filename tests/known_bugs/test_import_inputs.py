@@ -5,16 +5,16 @@ from pathlib import Path
 import pytest
 
 from cluster.imports.test_import_records import (
-    append_null_fee_of_release_030,
+    SUMMED_LABEL,
     append_run_of_release_030,
-    count_edges,
+    export_as_release_030,
     put_edge_properties,
     run_import,
-    write_fees,
     write_transfers,
 )
+from harness.client import Client
 from harness.cluster import Cluster, run_command
-from harness.events import upsert_edge
+from harness.import_tokens import ADMIN_TOKEN, start_cluster_with_tokens
 from harness.markers import expect_bug, require_fix
 
 PROPERTIES = {"name": "string", "total": "int"}
@@ -47,13 +47,15 @@ def test_overlapping_file_adds_only_its_new_rows(cluster: Cluster, tmp_path: Pat
     require_fix(cluster.create_client().fetch_rows("MATCH (a:A {id: 'b'}) RETURN a.total") == [[2]])
 
 
+def make_keyed_schema(**properties: str) -> dict:
+    edge_type = {"endpoints": [["A", "A"]], "id": "int", "props": properties}
+    return {"nodes": {"A": SUMMED_LABEL}, "edges": {"SENT": edge_type}}
+
+
 @pytest.fixture
 def keyed_cluster(start_cluster) -> Cluster:
     cluster = start_cluster(partitions=1, replicas=1)
-    edge_type = {"endpoints": [["A", "A"]], "id": "int", "props": {"at": "timestamp"}}
-    cluster.create_client().put_schema(
-        {"nodes": {"A": {"id": "int"}}, "edges": {"SENT": edge_type}}
-    )
+    cluster.create_client().put_schema(make_keyed_schema(at="timestamp"))
     append_run_of_release_030(cluster.create_client())
     return cluster
 
@@ -69,18 +71,35 @@ def test_file_of_release_030_keeps_its_ids(keyed_cluster: Cluster, tmp_path: Pat
     require_fix(import_and_count_edges(keyed_cluster, tmp_path / "a.csv", 1, "Europe/Berlin") == 1)
 
 
+def import_transfers(cluster: Cluster, path: Path) -> None:
+    """The first row is that of 0.3.0. The import may be refused."""
+    arguments = [*write_transfers(path, 2), "--timezone", "UTC", "--force"]
+    result = run_command("import", "--url", cluster.get_url(), *arguments, check=False)
+    assert result.returncode == 0 or "0.3.0" in result.stderr, result.stderr
+
+
 @expect_bug("WRONG-119")
-def test_key_outlives_a_property_that_a_stream_sets(keyed_cluster: Cluster, tmp_path: Path) -> None:
-    put_edge_properties(keyed_cluster, tmp_path, {"at": "timestamp", "amount": "float"})
-    event = upsert_edge("SENT", ("A", 3), ("A", 4), amount=1.0) | {"id": 1}
-    keyed_cluster.create_client().append_events([event], "live")
-    require_fix(import_and_count_edges(keyed_cluster, tmp_path / "a.csv", 2, "UTC") <= 3)
+def test_key_outlives_a_new_property_without_the_query_role(
+    start_cluster, monkeypatch, tmp_path: Path
+) -> None:
+    cluster = start_cluster_with_tokens(start_cluster, monkeypatch)
+    client = Client(cluster.create_client().address, token=ADMIN_TOKEN)
+    client.put_schema(make_keyed_schema(at="timestamp"))
+    append_run_of_release_030(client)
+    client.put_schema(make_keyed_schema(at="timestamp", amount="float"))
+    import_transfers(cluster, tmp_path / "a.csv")
+    require_fix(client.fetch_rows("MATCH ()-[s:SENT]->() RETURN count(s)")[0][0] <= 2)
 
 
-@expect_bug("WRONG-271")
-def test_key_of_nulls_outlives_a_file_without_nulls(keyed_cluster: Cluster, tmp_path: Path) -> None:
-    put_edge_properties(keyed_cluster, tmp_path, {"at": "timestamp", "fee": "float"})
-    append_null_fee_of_release_030(keyed_cluster.create_client())
-    for fee in ["2.5", "NULL"]:
-        run_import(keyed_cluster, *write_fees(tmp_path / "a.csv", fee))
-    require_fix(count_edges(keyed_cluster) == 3)
+@expect_bug("WRONG-325")
+def test_key_outlives_a_drop_before_an_export_without_the_query_role(
+    keyed_cluster: Cluster, start_cluster, monkeypatch, tmp_path: Path
+) -> None:
+    put_edge_properties(keyed_cluster, tmp_path, {})
+    export_as_release_030(keyed_cluster, tmp_path / "export")
+    cluster = start_cluster_with_tokens(start_cluster, monkeypatch)
+    client = Client(cluster.create_client().address, token=ADMIN_TOKEN)
+    client.put_schema(make_keyed_schema())
+    run_import(cluster, "--from", tmp_path / "export")
+    import_transfers(cluster, tmp_path / "a.csv")
+    require_fix(client.fetch_rows("MATCH ()-[s:SENT]->() RETURN count(s)")[0][0] <= 2)

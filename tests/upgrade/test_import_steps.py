@@ -133,22 +133,46 @@ def step_property_of_a_key_column(upgrade: Upgrade) -> Iterator[None]:
 
 
 def step_key_property_that_is_added_before_a_record(upgrade: Upgrade) -> Iterator[None]:
-    def import_rows(name: str, indexes: range) -> None:
+    def list_arguments(name: str, indexes: range) -> list[str]:
         rows = "".join(f"1,2,{index}.50\n" for index in indexes)
         path = upgrade.write_file("added.csv", "from,to,amount\n" + rows)
-        edges = f"{name}:Payer:Payer={path}"
-        upgrade.run_command("import", "--force", "--edges", edges, "--id-from", "amount")
+        return ["import", "--force", "--edges", f"{name}:Payer:Payer={path}", "--id-from", "amount"]
 
     add_edge_type(upgrade, "ADDED")
+    add_edge_type(upgrade, "OVERLAPPED")
     add_edge_type(upgrade, "UNCHANGED", amount="float")
-    for name in ("ADDED", "UNCHANGED"):
-        import_rows(name, range(2))
+    names = ("ADDED", "OVERLAPPED", "UNCHANGED")
+    for name in names:
+        upgrade.run_command(*list_arguments(name, range(2)))
     yield
     add_edge_type(upgrade, "ADDED", amount="float")
-    for name in ("ADDED", "UNCHANGED"):
+    add_edge_type(upgrade, "OVERLAPPED", amount="float")
+    upgrade.assert_command_fails("--column", *list_arguments("ADDED", range(2, 3)))
+    upgrade.run_command(*list_arguments("ADDED", range(2, 3)), "--column", "amount=")
+    upgrade.run_command(*list_arguments("OVERLAPPED", range(1, 3)))
+    for name in names:
         for indexes in (range(2, 3), range(2), range(4)):
-            import_rows(name, indexes)
+            upgrade.run_command(*list_arguments(name, indexes))
         assert count_edges(upgrade, name) == 4
+
+
+def step_added_key_property_with_only_nulls(upgrade: Upgrade) -> Iterator[None]:
+    def list_arguments(name: str, rows: str) -> list[str]:
+        path = upgrade.write_file("unset.csv", "from,to,reference,fee\n" + rows)
+        edges = f"{name}:Payer:Payer={path}"
+        return ["import", "--force", "--edges", edges, "--id-from", "reference,fee"]
+
+    first_rows = {"UNSET": "1,2,a,NULL\n1,2,c,NULL\n", "ASSUMED": "1,2,c,NULL\n"}
+    for name in first_rows:
+        add_edge_type(upgrade, name)
+        upgrade.run_command(*list_arguments(name, "1,2,a,NULL\n1,2,b,1.50\n"))
+    yield
+    for name, rows in first_rows.items():
+        add_edge_type(upgrade, name, fee="float")
+        upgrade.run_command(*list_arguments(name, rows))
+    upgrade.run_command(*list_arguments("UNSET", "1,2,b,1.50\n"))
+    upgrade.assert_command_fails("leave out the rows", *list_arguments("ASSUMED", "1,2,b,1.50\n"))
+    assert [count_edges(upgrade, name) for name in first_rows] == [3, 3]
 
 
 def step_key_of_nulls_beside_an_added_property(upgrade: Upgrade) -> Iterator[None]:

@@ -43,6 +43,28 @@ std::vector<std::string> list_summed_properties(const CsvHeader& header) {
   return names;
 }
 
+// Returns null for an empty file.
+std::unique_ptr<EventMapping> create_mapping(const ImportSource& source, const Schema& schema,
+                                             const CsvOptions& options,
+                                             std::unique_ptr<File> file) {
+  if (is_parquet_file(*file)) {
+    return std::make_unique<ParquetEventMapping>(
+        source, schema, options, ParquetReader(source.path, std::move(file)).read_layout());
+  }
+  std::string file_start;
+  InputFile text_file(source.path, source.encoding, std::move(file));
+  text_file.read_text(kImportBlockBytes, file_start);
+  std::string rest;
+  const bool is_whole_file = !text_file.read_text(1, rest);
+  if (is_whole_file && find_last_line(file_start).empty()) return nullptr;
+  return std::make_unique<CsvEventMapping>(source, schema, options,
+                                           FileStart{file_start, is_whole_file});
+}
+
+[[noreturn]] void refuse_changed_file(const ImportSource& source) {
+  throw_error(ErrorCode::kInvalidRequest, "{} changed after it was validated", source.path);
+}
+
 }  // namespace
 
 ImportFiles::ImportFiles(const std::vector<ImportSource>& sources, const Schema& schema,
@@ -88,22 +110,9 @@ void ImportFiles::add_file(const ImportSource& source, const Schema& schema) {
   }
   std::unique_ptr<File> file = open_for_reading(source.path);
   const std::uint64_t file_size = get_or_throw(file->get_size());
-  if (is_parquet_file(*file)) {
-    mappings_.push_back(std::make_unique<ParquetEventMapping>(
-        source, schema, options_, ParquetReader(source.path, std::move(file)).read_layout()));
-    return file_sizes_.push_back(file_size);
-  }
-  std::string file_start;
-  InputFile text_file(source.path, source.encoding, std::move(file));
-  text_file.read_text(kImportBlockBytes, file_start);
-  std::string rest;
-  const bool is_whole_file = !text_file.read_text(1, rest);
-  if (is_whole_file && find_last_line(file_start).empty()) {
-    fmt::print(stderr, "note: {} is empty\n", source.path);
-    return;
-  }
-  mappings_.push_back(std::make_unique<CsvEventMapping>(source, schema, options_,
-                                                        FileStart{file_start, is_whole_file}));
+  std::unique_ptr<EventMapping> mapping = create_mapping(source, schema, options_, std::move(file));
+  if (!mapping) return fmt::print(stderr, "note: {} is empty\n", source.path);
+  mappings_.push_back(std::move(mapping));
   file_sizes_.push_back(file_size);
   if (const std::size_t count = mappings_.back()->get_header().get_skipped_record_count())
     fmt::print(stderr, "note: {}: skipping {} rows above the header\n", source.path, count);
@@ -314,8 +323,7 @@ void ImportFiles::produce_events(std::uint64_t first_seq,
   process_blocks(group_size, [&](const BlockTask& task, std::size_t thread_index) {
     if (task.index >= blocks_.size() || blocks_[task.index].file_index != task.file_index ||
         blocks_[task.index].text_hash != hash_bytes(task.block.bytes)) {
-      throw_error(ErrorCode::kInvalidRequest, "{} changed after it was validated",
-                  get_header(task.file_index).get_source().path);
+      refuse_changed_file(get_header(task.file_index).get_source());
     }
     const BlockSummary& block = blocks_[task.index];
     if (block.row_count == 0 || block.first_seq + block.row_count <= first_seq) return;
@@ -329,6 +337,42 @@ void ImportFiles::produce_events(std::uint64_t first_seq,
     consumer({thread_index, events, end_seq - 1, block.row_count,
               end_seq == last_block.first_seq + last_block.row_count});
   });
+}
+
+std::vector<std::size_t> ImportFiles::list_derived_id_blocks(const std::string& edge_type) const {
+  std::vector<std::size_t> indexes;
+  for (std::size_t index = 0; index < blocks_.size(); ++index) {
+    const CsvHeader& header = get_header(blocks_[index].file_index);
+    if (blocks_[index].row_count > 0 && header.has_derived_ids() &&
+        header.get_source().name == edge_type) {
+      indexes.push_back(index);
+    }
+  }
+  return indexes;
+}
+
+std::vector<BlockTask> ImportFiles::read_blocks(const std::set<std::size_t>& indexes) const {
+  std::mutex mutex;
+  std::vector<BlockTask> tasks;
+  process_blocks(1, [&](const BlockTask& task, std::size_t /*thread_index*/) {
+    if (!indexes.contains(task.index)) return;
+    if (blocks_[task.index].file_index != task.file_index)
+      refuse_changed_file(get_header(task.file_index).get_source());
+    const std::lock_guard lock(mutex);
+    tasks.push_back(task);
+  });
+  return tasks;
+}
+
+std::string ImportFiles::convert_block(const BlockTask& task, const Schema& schema,
+                                       const CsvOptions& options) const {
+  const ImportSource& source = get_header(task.file_index).get_source();
+  const std::unique_ptr<EventMapping> mapping =
+      create_mapping(source, schema, options, open_for_reading(source.path));
+  if (!mapping) refuse_changed_file(source);
+  std::string events;
+  mapping->convert_block(task.block, 1, events, nullptr, nullptr);
+  return events;
 }
 
 }  // namespace epochgraph

@@ -9,6 +9,7 @@
 #include <cstdint>
 #include <memory>
 #include <optional>
+#include <set>
 #include <string>
 #include <vector>
 
@@ -48,6 +49,9 @@ class ImportFiles {
               const CsvOptions& options, std::size_t thread_count);
 
   std::size_t get_thread_count() const { return thread_count_; }
+  const CsvHeader& get_header(std::size_t file_index) const {
+    return mappings_[file_index]->get_header();
+  }
   bool keeps_stored_ttl() const { return options_.keeps_stored_ttl; }
   // Whether the ids of any file's edges come from --id-from.
   bool has_derived_ids() const;
@@ -66,6 +70,13 @@ class ImportFiles {
   void produce_events(std::uint64_t first_seq,
                       absl::FunctionRef<void(const ImportedEvents&)> consumer,
                       std::size_t group_size = 1) const;
+  // The indexes of the blocks with rows of `edge_type` whose ids come from --id-from.
+  std::vector<std::size_t> list_derived_id_blocks(const std::string& edge_type) const;
+  // Reads the files again. The result is in no particular order.
+  std::vector<BlockTask> read_blocks(const std::set<std::size_t>& indexes) const;
+  // The events of a result of read_blocks under `options`, which differ only in their key_types.
+  std::string convert_block(const BlockTask& task, const Schema& schema,
+                            const CsvOptions& options) const;
 
  private:
   struct BlockSummary {
@@ -78,9 +89,6 @@ class ImportFiles {
     CsvBlockObservations observations;
   };
 
-  const CsvHeader& get_header(std::size_t file_index) const {
-    return mappings_[file_index]->get_header();
-  }
   void add_parts(std::vector<ImportSource> parts, const Schema& schema);
   void add_file(const ImportSource& source, const Schema& schema);
   void check_observations() const;

@@ -148,7 +148,7 @@ std::set<std::string> select_exported_records(const std::vector<std::string>& st
   for (const std::string& name : stream_names) {
     Record record = parse_record(name);
     if (record.kind == "key" || record.kind == "ids" || record.kind == "format" ||
-        record.kind == "size" || record.kind == "dropped")
+        record.kind == "size" || record.kind == "dropped" || record.kind == "assumed")
       records.insert(name);
     if (lacks_records(name, streams)) records.insert(format_record({0, "legacy"}));
     if (is_sum_of_a_run(record, names)) {
@@ -223,6 +223,21 @@ bool ImportRecords::has_unrecorded_run_before_drop(const Schema& schema) const {
 bool ImportRecords::has_dropped_record(std::string_view edge_type,
                                        std::string_view property_name) const {
   return streams_.get_accepted_seq(format_dropped_record(edge_type, property_name)) > 0;
+}
+
+bool ImportRecords::has_legacy_record() const {
+  return streams_.get_accepted_seq(format_record({0, "legacy"})) > 0;
+}
+
+std::set<std::string> ImportRecords::format_assumed_records(const KeyColumn& column) {
+  return {format_record({column.name_hash, "assumed"}),
+          format_record({column.property_hash, "assumed"})};
+}
+
+bool ImportRecords::has_assumed_record(const KeyColumn& column) const {
+  return std::ranges::any_of(format_assumed_records(column), [&](const std::string& name) {
+    return streams_.get_accepted_seq(name) > 0;
+  });
 }
 
 std::uint8_t ImportRecords::get_id_formats(const IdColumn& column) const {

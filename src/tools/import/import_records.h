@@ -10,6 +10,7 @@
 //   import-FINGERPRINT-0-v3-record-complete               its -v2 runs have all their records
 //   import-0-0-v3-record-legacy                           an export had a run without records
 //   import-PROPERTY-0-v3-record-dropped                   its origin dropped this after such a run
+//   import-COLUMN-0-v3-record-assumed                     such a run may have had another type
 //
 // All fields are hexadecimal, and the first has 16 digits. FILE is a hash of a file's decompressed
 // bytes and of its target, and STREAM one of the run's name, or 0 if that is in another cluster.
@@ -54,6 +55,11 @@ class ImportRecords {
   bool has_unrecorded_run_before_drop(const Schema& schema) const;
   // Whether the graph is a copy, and format_dropped_records has listed a similar name for it.
   bool has_dropped_record(std::string_view edge_type, std::string_view property_name) const;
+  // Whether the graph is the copy of an export that had such a stream.
+  bool has_legacy_record() const;
+  // For a column whose type is recorded although such a stream may have had another.
+  static std::set<std::string> format_assumed_records(const KeyColumn& column);
+  bool has_assumed_record(const KeyColumn& column) const;
   // The IdFormat bits that are recorded for the label or edge type.
   std::uint8_t get_id_formats(const IdColumn& column) const;
   bool has_key_record(const KeyColumn& column) const { return find_key_record(column) != nullptr; }

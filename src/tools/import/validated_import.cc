@@ -5,12 +5,18 @@
 #include <algorithm>
 
 #include "base/text.h"
+#include "tools/import/key_type_lookup.h"
 
 namespace epochgraph {
 namespace {
 
 bool has_run(const ImportStreams& streams, const ImportFiles& files) {
   return !streams.list_run_streams(files.compute_fingerprint()).empty();
+}
+
+bool has_live_stream(const ImportStreams& streams) {
+  return !std::ranges::all_of(streams.get_accepted_seqs(),
+                              [](const auto& entry) { return is_import_stream(entry.first); });
 }
 
 bool is_column_of(const CsvColumn& column, const std::string& property_name) {
@@ -53,19 +59,11 @@ std::vector<Schema> list_earlier_schemas(const Schema& schema, const FileSummary
   return schemas;
 }
 
-struct KeyCellCounts {
-  std::uint64_t value_count = 0;
-  std::uint64_t null_count = 0;
-};
-
 // By KeyColumn::name_hash.
-std::map<std::uint64_t, KeyCellCounts> count_key_cells(const std::vector<FileSummary>& files) {
-  std::map<std::uint64_t, KeyCellCounts> counts;
+std::map<std::uint64_t, std::uint64_t> count_key_values(const std::vector<FileSummary>& files) {
+  std::map<std::uint64_t, std::uint64_t> counts;
   for (const FileSummary& file : files) {
-    for (const KeyColumn& key : file.key_columns) {
-      counts[key.name_hash].value_count += key.value_count;
-      counts[key.name_hash].null_count += file.row_count - key.value_count;
-    }
+    for (const KeyColumn& key : file.key_columns) counts[key.name_hash] += key.value_count;
   }
   return counts;
 }
@@ -120,7 +118,7 @@ void ValidatedImport::match_earlier_ids(const ImportStreams& streams, const Impo
   options.key_types = records.resolve_key_types(get_files().summarize_files());
   if (records.get_unrecorded_run() && records.lacks_key_record(get_files().summarize_files()) &&
       !recover_key_types(streams, options)) {
-    infer_key_types(records, edges, options);
+    assumed_records_ = infer_key_types(streams, records, edges, options);
   }
   if (!options.key_types.empty()) {
     const Status status = catch_error(
@@ -150,6 +148,8 @@ void ValidatedImport::match_earlier_ids(const ImportStreams& streams, const Impo
                      "--legacy-ids. To replace the cluster's choice, delete the rows with exact "
                      "ids and add --new-ids");
   }
+  if (!has_new_ids && !has_run(streams, get_files()))
+    check_assumed_key_types(get_files(), reading_->schema, reading_->options, records, edges);
 }
 
 void ValidatedImport::require_id_choice_for_shards() const {
@@ -200,16 +200,22 @@ bool ValidatedImport::recover_key_types(const ImportStreams& streams, CsvOptions
   return false;
 }
 
-void ValidatedImport::infer_key_types(const ImportRecords& records, EdgeProbe& edges,
-                                      CsvOptions& options) const {
+std::set<std::string> ValidatedImport::infer_key_types(const ImportStreams& streams,
+                                                       const ImportRecords& records,
+                                                       EdgeProbe& edges,
+                                                       CsvOptions& options) const {
   const Schema& schema = reading_->schema;
   const bool has_run_before_drop = records.has_unrecorded_run_before_drop(schema);
   const std::vector<FileSummary> files = get_files().summarize_files();
-  const std::map<std::uint64_t, KeyCellCounts> cell_counts = count_key_cells(files);
-  // The first key column with nulls whose property no edge has, and the other unset properties.
+  const std::map<std::uint64_t, std::uint64_t> value_counts = count_key_values(files);
+  const std::map<std::uint64_t, ScalarType> stored_types =
+      look_up_key_types(get_files(), schema, options, records, edges);
+  // The first key column whose property no edge has, and the other properties that may be new.
   const FileSummary* ambiguous_file = nullptr;
   const KeyColumn* ambiguous_key = nullptr;
   std::set<std::string> other_names;
+  std::set<std::string> assumed_records;
+  const bool has_live_writer = has_live_stream(streams);
   for (const FileSummary& file : files) {
     const std::string& type = file.header->get_source().name;
     for (const KeyColumn& key : file.key_columns) {
@@ -222,10 +228,34 @@ void ValidatedImport::infer_key_types(const ImportRecords& records, EdgeProbe& e
       });
       const std::string& name = column.name.empty() ? column.header : column.name;
       const bool is_dropped_in_origin = records.has_dropped_record(type, name);
-      const auto [value_count, null_count] = cell_counts.at(key.name_hash);
+      if (const auto stored = stored_types.find(key.name_hash); stored != stored_types.end()) {
+        if (stored->second == key.type) continue;
+        // The type is not adopted, because it would merge rows that differ as text, as 7 and 007
+        // do.
+        if (stored->second != ScalarType::kString) {
+          file.header->throw_at(
+              0, key.column_index,
+              fmt::format("the graph has rows of these files under the ids that this column of "
+                          "--id-from gives with the type {}, so version 0.3.0 hashed it as a "
+                          "dropped property {}, and text would store those rows twice; add that "
+                          "property again and load the column, or pass --new-ids once if they are "
+                          "other rows",
+                          get_type_name(stored->second), quote_text(name)));
+        }
+        options.key_types[key.name_hash] = ScalarType::kString;
+        other_names.insert(quote_text(name));
+        continue;
+      }
+      const bool is_text = key.type == ScalarType::kString;
+      const bool has_only_nulls = value_counts.at(key.name_hash) == 0;
+      // In these cases, the checks below may miss a drop or an addition of the property.
+      const bool is_assumed =
+          is_text ? column.name.empty() && records.has_legacy_record()
+                  : has_only_nulls || has_live_writer || !edges.has_edge(type).has_value();
+      if (is_assumed && edges.has_edge(type) != false)
+        assumed_records.merge(ImportRecords::format_assumed_records(key));
       // A column of nulls stores no value, so the edges cannot contradict its property's type.
-      if (dropped == properties.end() && !is_dropped_in_origin &&
-          (key.type == ScalarType::kString || value_count == 0)) {
+      if (dropped == properties.end() && !is_dropped_in_origin && (is_text || has_only_nulls)) {
         continue;
       }
       // An import that hashed the column as its property's type also stored its values.
@@ -252,20 +282,19 @@ void ValidatedImport::infer_key_types(const ImportRecords& records, EdgeProbe& e
                         quote_text(name)));
       }
       if (!has_value.has_value()) continue;
-      if (null_count > 0 && ambiguous_file == nullptr) {
+      if (ambiguous_file == nullptr) {
         ambiguous_file = &file;
         ambiguous_key = &key;
-      } else if (ambiguous_key == nullptr || key.name_hash != ambiguous_key->name_hash) {
+      } else if (key.name_hash != ambiguous_key->name_hash) {
         other_names.insert(quote_text(column.name));
       }
-      options.key_types[key.name_hash] = ScalarType::kString;
     }
   }
   // This refusal is the last, because --new-ids also overrides the checks of the other columns.
-  if (ambiguous_file == nullptr) return;
+  if (ambiguous_file == nullptr) return assumed_records;
   std::string message = fmt::format(
-      "this column of --id-from has nulls, and no edge has its property {}, so version 0.3.0 may "
-      "have hashed it as that property or as text. If the property existed at its imports, pass "
+      "no edge has the property {} of this column of --id-from, so version 0.3.0 may have hashed "
+      "it as nulls of that property or as text. If the property existed at its imports, pass "
       "--new-ids once; otherwise, first import these files without the property, by skipping it "
       "with --column",
       quote_text(ambiguous_file->header->get_columns()[ambiguous_key->column_index].name));
@@ -283,8 +312,7 @@ void ValidatedImport::match_id_formats(const ImportStreams& streams, const Impor
   std::set<std::string> ambiguous_owners;
   // The ids that these writers stored have no record.
   const bool has_unrecorded_run = records.get_unrecorded_run() && !has_run(streams, get_files());
-  const bool has_live_stream = !std::ranges::all_of(
-      streams.get_accepted_seqs(), [](const auto& entry) { return is_import_stream(entry.first); });
+  const bool has_live_writer = has_live_stream(streams);
   for (const FileSummary& file : get_files().summarize_files()) {
     for (std::size_t index = 0; index < file.id_columns.size(); ++index) {
       const IdColumn& column = file.id_columns[index];
@@ -294,7 +322,7 @@ void ValidatedImport::match_id_formats(const ImportStreams& streams, const Impor
         options.legacy_id_owners.insert(column.owner_hash);
       } else if (formats == 0 &&
                  (has_unrecorded_run ||
-                  (has_live_stream && (column.formats & kTrimmedDecimalIds) != 0))) {
+                  (has_live_writer && (column.formats & kTrimmedDecimalIds) != 0))) {
         ambiguous_owners.insert(quote_text(get_id_owner(file.header->get_source(), index)));
       }
     }

@@ -27,6 +27,8 @@ class ValidatedImport {
                          EdgeProbe& edges, bool has_new_ids);
   // Set by match_earlier_ids if the files have a run only with the values of release 0.3.0.
   const std::optional<std::string>& get_legacy_fingerprint() const { return legacy_fingerprint_; }
+  // Set by match_earlier_ids, to be saved before the records of the key columns.
+  const std::set<std::string>& get_assumed_records() const { return assumed_records_; }
   // Fails if a decimal id loses zeros without --exact-ids, because shards are not compared.
   void require_id_choice_for_shards() const;
   // Changes the events, but not the identity, which a bulk load and release 0.3.0 share.
@@ -50,7 +52,9 @@ class ValidatedImport {
   // Returns false if they match none of its runs.
   bool recover_key_types(const ImportStreams& streams, CsvOptions& options) const;
   // Sets those under which it has loaded other files, and fails if one is ambiguous.
-  void infer_key_types(const ImportRecords& records, EdgeProbe& edges, CsvOptions& options) const;
+  // Returns the records of the types that it has to assume.
+  std::set<std::string> infer_key_types(const ImportStreams& streams, const ImportRecords& records,
+                                        EdgeProbe& edges, CsvOptions& options) const;
   void match_id_formats(const ImportStreams& streams, const ImportRecords& records);
   // Fails at the first id column that has `format`.
   void refuse_id_format(IdFormat format, std::string_view message) const;
@@ -59,6 +63,7 @@ class ValidatedImport {
   const std::size_t thread_count_;
   std::unique_ptr<Reading> reading_;
   std::optional<std::string> legacy_fingerprint_;
+  std::set<std::string> assumed_records_;
 };
 
 }  // namespace epochgraph

@@ -47,8 +47,9 @@ def fetch_row(cluster: Cluster, query: str) -> list:
     return cluster.create_client().fetch_rows(query, max_staleness_ms=0)[0]
 
 
-def write_transfers(path: Path, row_count: int) -> list[str]:
-    rows = [f"1,2,2027-01-06 09:{index:02},{index}.50,NA\n" for index in range(row_count)]
+def write_transfers(path: Path, row_count: int, first_index: int = 0) -> list[str]:
+    indexes = range(first_index, first_index + row_count)
+    rows = [f"1,2,2027-01-06 09:{index:02},{index}.50,NA\n" for index in indexes]
     path.write_text("from,to,at,amount,note\n" + "".join(rows))
     return ["--edges", f"SENT:A:A={path}", "--id-from", "at,amount,note"]
 
@@ -89,6 +90,10 @@ def test_key_of_release_030_outlives_a_new_property(cluster: Cluster, tmp_path: 
             2,
             2.0,
         ]
+    # The search for an edge with the property would read all edges of the type.
+    reply = cluster.create_client().send_request("GET", "/v1/query-statistics")
+    statistics = json.dumps(reply.get_success_body())
+    assert "SENT" in statistics and "IS NOT NULL" not in statistics
 
 
 @pytest.mark.parametrize("is_added_again", [False, True])
@@ -99,7 +104,7 @@ def test_dropped_key_property_needs_a_command_of_release_030(
     put_edge_properties(cluster, tmp_path, {})
     if is_added_again:
         put_edge_properties(cluster, tmp_path, {"at": "timestamp"})
-    error = get_refusal(cluster, *write_transfers(tmp_path / "a.csv", 2), *UTC)
+    error = get_refusal(cluster, *write_transfers(tmp_path / "a.csv", 1, first_index=1), *UTC)
     assert 'dropped property "at"' in error
     for row_count in [1, 2]:
         run_import(cluster, *write_transfers(tmp_path / "a.csv", row_count), *UTC)
@@ -115,7 +120,7 @@ def test_copy_of_an_export_knows_the_dropped_key_property(
         run_command("export", "--url", cluster.get_url(), "--to", tmp_path / name)
         cluster = start_cluster(partitions=1, replicas=1, sequencers=1, gateways=1, storage_nodes=1)
         run_import(cluster, "--from", tmp_path / name)
-        error = get_refusal(cluster, *write_transfers(tmp_path / "a.csv", 2), *UTC)
+        error = get_refusal(cluster, *write_transfers(tmp_path / "a.csv", 1, first_index=1), *UTC)
         assert 'dropped property "at"' in error
     put_edge_properties(cluster, tmp_path, {"at": "timestamp"})
     run_import(cluster, *write_transfers(tmp_path / "a.csv", 2), *UTC, "--new-ids")
@@ -123,8 +128,85 @@ def test_copy_of_an_export_knows_the_dropped_key_property(
     assert count_edges(cluster) == 3
 
 
-def write_fees(path: Path, *fees: str) -> list[str]:
-    rows = [f"1,2,r{index},{fee}\n" for index, fee in enumerate(fees)]
+def export_as_release_030(cluster: Cluster, directory: Path) -> None:
+    """Like that of 0.3.0, the export's manifest has no trace of a dropped property."""
+    run_command("export", "--url", cluster.get_url(), "--to", directory)
+    manifest = json.loads((directory / "manifest.json").read_text())
+    del manifest["import_records"], manifest["checksum"]
+    (directory / "manifest.json").write_text(json.dumps(manifest | {"format_version": 1}))
+
+
+def copy_as_release_030(cluster: Cluster, start_cluster, directory: Path) -> Cluster:
+    export_as_release_030(cluster, directory)
+    target = start_cluster(partitions=1, replicas=1, sequencers=1, gateways=1, storage_nodes=1)
+    run_import(target, "--from", directory)
+    return target
+
+
+def test_stored_row_shows_an_unrecorded_dropped_property(
+    cluster: Cluster, start_cluster, tmp_path: Path
+):
+    append_run_of_release_030(cluster.create_client())
+    put_edge_properties(cluster, tmp_path, {})
+    cluster = copy_as_release_030(cluster, start_cluster, tmp_path / "export")
+    arguments = [*write_transfers(tmp_path / "a.csv", 2), *UTC]
+    assert 'type timestamp, so version 0.3.0 hashed it as a dropped property "at"' in get_refusal(
+        cluster, *arguments
+    )
+    put_edge_properties(cluster, tmp_path, {"at": "timestamp"})
+    run_import(cluster, *arguments)
+    assert count_edges(cluster) == 2
+
+
+def add_amount_through_a_stream(cluster: Cluster, directory: Path) -> None:
+    put_edge_properties(cluster, directory, {"at": "timestamp", "amount": "float"})
+    event = upsert_edge("SENT", ("A", 3), ("A", 4), amount=1.0) | {"id": 1}
+    cluster.create_client().append_events([event], "live")
+
+
+def test_stored_row_outweighs_a_property_that_a_stream_sets(cluster: Cluster, tmp_path: Path):
+    append_run_of_release_030(cluster.create_client())
+    add_amount_through_a_stream(cluster, tmp_path)
+    # The stored row is the last one of the second block.
+    path = tmp_path / "a.csv"
+    arguments = write_transfers(path, 1)
+    header, stored_row = path.read_text().splitlines(keepends=True)
+    rows = [f"{index},2,2027-01-07 09:00,1.50,NA\n" for index in range(40_000)]
+    path.write_text("".join([header, *rows, stored_row]))
+    run_import(cluster, *arguments, *UTC, "--force")
+    assert count_edges(cluster) == 40_002
+
+
+def assert_refusal_of_the_stored_row(cluster: Cluster, path: Path) -> None:
+    """The first import has no row of 0.3.0, and so has to assume the types."""
+    edge_count = count_edges(cluster)
+    for row_count in [1, 2]:
+        run_import(cluster, *write_transfers(path, row_count, first_index=1), *UTC, "--force")
+    arguments = [*write_transfers(path, 3), *UTC, "--force"]
+    assert "leave out the rows" in get_refusal(cluster, *arguments)
+    assert count_edges(cluster) == edge_count + 2
+    run_import(cluster, *arguments, "--new-ids")
+    run_import(cluster, *write_transfers(path, 4), *UTC, "--force")
+    assert count_edges(cluster) == edge_count + 4
+
+
+def test_assumed_property_type_is_checked_by_later_imports(cluster: Cluster, tmp_path: Path):
+    append_run_of_release_030(cluster.create_client())
+    add_amount_through_a_stream(cluster, tmp_path)
+    assert_refusal_of_the_stored_row(cluster, tmp_path / "a.csv")
+
+
+def test_assumed_text_of_a_copy_is_checked_by_later_imports(
+    cluster: Cluster, start_cluster, tmp_path: Path
+):
+    append_run_of_release_030(cluster.create_client())
+    put_edge_properties(cluster, tmp_path, {})
+    cluster = copy_as_release_030(cluster, start_cluster, tmp_path / "export")
+    assert_refusal_of_the_stored_row(cluster, tmp_path / "a.csv")
+
+
+def write_fees(path: Path, *fees: str, first_index: int = 0) -> list[str]:
+    rows = [f"1,2,r{index},{fee}\n" for index, fee in enumerate(fees, first_index)]
     path.write_text("from,to,reference,fee\n" + "".join(rows))
     return ["--edges", f"SENT:A:A={path}", "--id-from", "reference,fee"]
 
@@ -147,20 +229,31 @@ def test_key_column_of_nulls_keeps_the_type_of_its_property(cluster: Cluster, tm
     assert count_edges(cluster) == 3
 
 
+@pytest.mark.parametrize("fees", [["2.50"], ["2.50", "NULL"]])
 @pytest.mark.parametrize(
-    ("options", "expected_count"), [(["--new-ids"], 2), (["--column", "fee="], 3)]
+    ("options", "text_count"),
+    [(["--new-ids"], 0), (["--column", "fee="], 1)],
+    ids=["float", "text"],
 )
-def test_first_value_among_nulls_needs_a_key_type(
-    cluster: Cluster, tmp_path: Path, options: list[str], expected_count: int
+def test_first_value_of_a_key_property_needs_a_key_type(
+    cluster: Cluster, tmp_path: Path, fees: list[str], options: list[str], text_count: int
 ):
     put_edge_properties(cluster, tmp_path, {"at": "timestamp", "fee": "float"})
     append_null_fee_of_release_030(cluster.create_client())
-    arguments = write_fees(tmp_path / "a.csv", "NULL", "2.50")
+    arguments = write_fees(tmp_path / "a.csv", *fees, first_index=1)
     assert "pass --new-ids once" in get_refusal(cluster, *arguments)
     run_import(cluster, *arguments, *options)
-    run_import(cluster, *arguments)
+    run_import(cluster, *write_fees(tmp_path / "a.csv", "NULL", *fees))
     row = fetch_row(cluster, "MATCH ()-[s:SENT]->() RETURN count(s), sum(s.fee)")
-    assert row == [expected_count, 2.5]
+    assert row == [1 + len(fees) + text_count, 2.5]
+
+
+def test_stored_null_shows_the_type_of_its_key_column(cluster: Cluster, tmp_path: Path):
+    put_edge_properties(cluster, tmp_path, {"at": "timestamp", "fee": "float"})
+    append_null_fee_of_release_030(cluster.create_client())
+    for fee in ["2.50", "2.5"]:
+        run_import(cluster, *write_fees(tmp_path / "a.csv", "NULL", fee))
+    assert count_edges(cluster) == 2
 
 
 def test_key_property_that_was_dropped_before_release_030_ran(cluster: Cluster, tmp_path: Path):
