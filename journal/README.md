@@ -458,6 +458,7 @@ One entry for each bug: who found it, its cause, the fix and its test. The READM
 - [WRONG-325: the copy of an export stored edges of 0.3.0 twice after a key property was dropped](bugs/WRONG-325-dropped-key-property-in-a-copy.md)
 - [WRONG-360: a Bolt session's epoch decreased one second after a partition's replicas stopped](bugs/WRONG-360-rollback-just-after-replicas-stop.md)
 - [WRONG-432: the advice for a key column of nulls retyped another column](bugs/WRONG-432-advice-for-one-key-column.md)
+- [WRONG-453: a gateway closed a connection at an unclosed epoch, and its client read an older one](bugs/WRONG-453-reconnection-lowers-the-epoch.md)
 - [CRASH-1: node deletes aborted every server, and again at each restart](bugs/CRASH-1-node-deletes-exhaust-memory.md)
 - [CRASH-2: deleting a hub while memory was short aborted all replicas](bugs/CRASH-2-hub-delete-exhausts-memory.md)
 - [CRASH-3: a schema change that added indexes aborted every server](bugs/CRASH-3-new-index-exhausts-memory.md)
@@ -610,7 +611,10 @@ One entry for each bug: who found it, its cause, the fix and its test. The READM
 - [CRASH-430: a source with a small queue never caught up with a compressed topic](bugs/CRASH-430-repeated-fetch.md)
 - [CRASH-431: a command of 0.3.0 was refused after an addition and a drop](bugs/CRASH-431-added-and-dropped-key-properties.md)
 - [CRASH-433: a source aborts gateways with a small `RLIMIT_DATA`](bugs/CRASH-433-thread-stacks-of-a-source.md)
+- [CRASH-452: one request with many lists ended a storage node](bugs/CRASH-452-many-lists-end-a-storage-node.md)
 - [CRASH-470: sequencers that started in a read outage never read their logs again](bugs/CRASH-470-unreadable-logs-are-not-reread.md)
+- [CRASH-490: a query set stores no aggregate of a costly expression](bugs/CRASH-490-costly-expression-is-not-stored.md)
+- [CRASH-496: load shedding gave up during timeouts, and started after a short burst](bugs/CRASH-496-shedding-depends-on-chance.md)
 - [SEC-1: input after a TLS `close_notify` was buffered without a limit](bugs/SEC-1-input-after-close-notify.md)
 - [SEC-2: request headers alone made a gateway allocate gigabytes](bugs/SEC-2-declared-body-size.md)
 - [SEC-3: clients without a token blocked other clients](bugs/SEC-3-clients-without-a-token.md)

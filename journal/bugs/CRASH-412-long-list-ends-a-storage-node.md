@@ -14,4 +14,6 @@ The node then survived 10 of 10 runs of twelve clients, with lists of 1,500 to 6
 
 **Cost.** On a node that is low on memory, such a query fails.
 
+Many lists below that size were still free ([CRASH-452](CRASH-452-many-lists-end-a-storage-node.md)).
+
 **Test.** `tests/cluster/memory/test_parameter_memory.py` sends one request. It passes with the first charge alone; the others were checked only by those runs.

@@ -87,7 +87,7 @@ void ClientDistributor::close_connections() {
 
 void ClientDistributor::close_http_connections() {
   post_to_all([](ClientServers& servers) {
-    servers.http.close_connections(WithdrawalSuspension::kMinConnectionAge);
+    servers.http.request_reconnections(WithdrawalSuspension::kMinConnectionAge);
   });
 }
 

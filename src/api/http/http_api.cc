@@ -74,6 +74,7 @@ class ApiSession final : public HttpSession {
   }
 
   bool is_served_locally() const override { return is_served_locally_; }
+  bool can_reconnect() const override { return session_->is_at_closed_epoch(); }
   std::uint64_t export_state() const override { return session_->get_min_epoch().value; }
   void import_state(std::uint64_t state) override {
     if (state != 0) session_->require_epoch(Epoch(state));

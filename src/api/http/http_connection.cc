@@ -222,6 +222,11 @@ void HttpConnection::complete_request(std::uint64_t request_index, const HttpRes
   }
   ResponseSlot& slot = slots_[request_index - first_slot_index_];
   GRAPH_CHECK(!slot.is_complete, "request {} has two responses", request_index);
+  // Decided only now, since this request may have changed the session.
+  if (slots_.size() == 1 && should_reconnect()) {
+    slot.persistence = Persistence::kClose;
+    is_accepting_requests_ = false;
+  }
   std::string& output = request_index == first_slot_index_ ? stream_->get_output() : slot.bytes;
   append_response_head(output, head, body.size());
   if (slot.persistence == Persistence::kClose) output += "\r\nConnection: close";
@@ -284,7 +289,9 @@ void HttpConnection::update_flow_control() {
   account_unsent_bytes();
   if (!is_accepting_requests_ && slots_.empty()) return stream_->close_after_flush();
   const bool awaits_transfer = transfer_handler_ && !parser_;
-  is_paused_ = is_paused_by_handler_ || blocking_index_ || awaits_transfer || is_backlogged();
+  const bool awaits_reconnection = !slots_.empty() && should_reconnect();
+  is_paused_ = is_paused_by_handler_ || blocking_index_ || awaits_transfer || awaits_reconnection ||
+               is_backlogged();
   stream_->set_reading_paused(is_paused_);
   if (awaits_transfer && slots_.empty())
     server_.loop.defer_task([self = shared_from_this()] { self->finish_transfer(); });
@@ -295,8 +302,13 @@ bool HttpConnection::is_active() const {
          server_.loop.get_iteration_time() - progress_time_ < kActivityWindow;
 }
 
+bool HttpConnection::should_reconnect() const {
+  return is_reconnection_requested_ && !parser_ && session_->can_reconnect();
+}
+
 bool HttpConnection::is_transferable() const {
-  return is_accepting_requests_ && !is_draining_ && !server_.is_draining && !*has_input_ended_;
+  return is_accepting_requests_ && !is_draining_ && !is_reconnection_requested_ &&
+         !server_.is_draining && !*has_input_ended_;
 }
 
 bool HttpConnection::try_begin_transfer(const HttpTransferHandler& handler) {

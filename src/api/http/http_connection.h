@@ -52,6 +52,8 @@ class HttpConnection final : public std::enable_shared_from_this<HttpConnection>
   }
   // The next request is the connection's last.
   void begin_drain() { is_draining_ = true; }
+  // See HttpServer::request_reconnections.
+  void request_reconnection() { is_reconnection_requested_ = true; }
   // Fails while the client leaves too many responses unread.
   Status check_output_capacity() const override;
   // Updates the server's total, and returns this connection's part.
@@ -99,6 +101,8 @@ class HttpConnection final : public std::enable_shared_from_this<HttpConnection>
   void write_completed_responses();
   bool is_backlogged() const;
   void update_flow_control();
+  // No request is partly read, and the connection may end once the running ones have.
+  bool should_reconnect() const;
   bool is_transferable() const;
   // Detaches the connection if it is between two requests. Otherwise it stays and resumes.
   void finish_transfer();
@@ -120,6 +124,7 @@ class HttpConnection final : public std::enable_shared_from_this<HttpConnection>
   std::int64_t accounted_unsent_bytes_ = 0;
   std::size_t sampled_undelivered_bytes_ = 0;
   bool is_draining_ = false;
+  bool is_reconnection_requested_ = false;
   bool is_accepting_requests_ = true;
   bool is_paused_ = false;
   bool is_paused_by_handler_ = false;

@@ -111,10 +111,14 @@ HttpConnection& HttpServer::add_connection(std::unique_ptr<Stream> stream,
 
 void HttpServer::begin_drain() { state_->is_draining = true; }
 
-void HttpServer::close_connections(Duration min_age) {
+void HttpServer::close_connections() {
+  for (const auto& [key, connection] : state_->connections) connection->begin_drain();
+}
+
+void HttpServer::request_reconnections(Duration min_age) {
   const MonotonicTime now = state_->loop.get_time();
   for (const auto& [key, connection] : state_->connections) {
-    if (now - connection->get_accept_time() >= min_age) connection->begin_drain();
+    if (now - connection->get_accept_time() >= min_age) connection->request_reconnection();
   }
 }
 

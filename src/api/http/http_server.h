@@ -97,6 +97,8 @@ class HttpSession {
   virtual void handle_request(HttpRequest& request, HttpResponder responder) = 0;
   // Whether the last request was served by this loop, so that moving the connection moves load.
   virtual bool is_served_locally() const { return false; }
+  // Whether the client loses no guarantee if it continues on a new connection.
+  virtual bool can_reconnect() const { return true; }
   // The state that continues in another server's session. No request is running.
   virtual std::uint64_t export_state() const { return 0; }
   virtual void import_state(std::uint64_t /*state*/) {}
@@ -134,8 +136,11 @@ class HttpServer {
 
   // Each further request is the last of its connection, and its response has `Connection: close`.
   void begin_drain();
-  // The same, but only for the connections that have been open for `min_age`.
-  void close_connections(Duration min_age = {});
+  // The same, but only for the connections that are open now.
+  void close_connections();
+  // Those that have been open for `min_age` end with the next response after which their session
+  // can_reconnect.
+  void request_reconnections(Duration min_age);
   // True while a request is partly received, is running, or has an unsent response.
   bool has_unfinished_requests() const;
   void collect_metrics(MetricSamples& samples) const;

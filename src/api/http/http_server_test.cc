@@ -24,13 +24,17 @@ struct EchoSession final : HttpSession {
                                      : Status();
   }
   void handle_request(HttpRequest& request, HttpResponder responder) override {
+    if (request.query == "bind") is_bound = true;
+    if (request.query == "unbind") is_bound = false;
     if (request.path == "/hold") return held_responders.push_back(std::move(responder));
     if (request.path == "/drop") return;
     responder.send_response(
         {.body = fmt::format("<{} {} {} {} {}>", request.method, request.path, request.query,
                              request.find_header("x-test").value_or("-"), request.body)});
   }
+  bool can_reconnect() const override { return !is_bound; }
   std::deque<HttpResponder>& held_responders;
+  bool is_bound = false;
 };
 
 class HttpServerTest : public testing::Test, private StreamHandler {
@@ -128,12 +132,24 @@ TEST_F(HttpServerTest, DrainFinishesRunningRequestsAndExecutesNoneAfterTheLast) 
 TEST_F(HttpServerTest, ClosesOnlyConnectionsOfTheMinimumAge) {
   send_bytes("GET /first HTTP/1.1\r\n\r\n");
   read_until("/first");
-  server_->close_connections(1h);
+  server_->request_reconnections(1h);
   send_bytes("GET /second HTTP/1.1\r\n\r\n");
   ASSERT_THAT(read_until("/second"), testing::Not(ContainsRegex("Connection: close")));
-  server_->close_connections(1ns);
+  server_->request_reconnections(1ns);
   send_bytes("GET /third HTTP/1.1\r\n\r\n");
   EXPECT_THAT(read_until_closed(), ContainsRegex("Connection: close.*/third"));
+}
+
+TEST_F(HttpServerTest, ReconnectionWaitsForTheSessionAndThePipeline) {
+  send_bytes("GET /hold HTTP/1.1\r\n\r\nGET /first HTTP/1.1\r\n\r\n");
+  ASSERT_TRUE(wait_until([&] { return !held_responders_.empty(); }));
+  server_->request_reconnections({});
+  held_responders_.front().send_json("{}");
+  read_until("/first");
+  send_bytes("GET /second?bind HTTP/1.1\r\n\r\nGET /third HTTP/1.1\r\n\r\n");
+  ASSERT_THAT(read_until("/third"), testing::Not(HasSubstr("Connection: close")));
+  send_bytes("GET /fourth?unbind HTTP/1.1\r\n\r\nGET /fifth HTTP/1.1\r\n\r\n");
+  EXPECT_THAT(read_until_closed(), ContainsRegex("Connection: close.*/fourth unbind - >$"));
 }
 
 TEST_F(HttpServerTest, ResumesAfterResponsesLargerThanTheOutputLimit) {

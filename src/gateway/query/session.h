@@ -22,6 +22,10 @@ class Session {
     needs_synchronization_ = false;
   }
 
+  void record_closed_epoch(Epoch epoch) { closed_epoch_ = epoch; }
+  // Whether a new session is known to read no older epoch than this one.
+  bool is_at_closed_epoch() const { return get_min_epoch() <= closed_epoch_; }
+
   // The client may have read an epoch on another connection. Until one is reported on this one,
   // requests first learn the leader's closed epoch.
   void require_synchronization() { needs_synchronization_ = true; }
@@ -77,6 +81,7 @@ class Session {
 
  private:
   Epoch reported_epoch_;
+  Epoch closed_epoch_;  // At the start of the latest request.
   Epoch running_epoch_;
   std::uint32_t running_count_ = 0;
   std::uint32_t waiting_count_ = 0;

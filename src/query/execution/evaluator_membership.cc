@@ -2,7 +2,6 @@
 #include <cmath>
 
 #include "query/execution/evaluator.h"
-#include "query/execution/large_value_memory.h"
 
 namespace epochgraph {
 namespace {
@@ -79,9 +78,17 @@ void Evaluator::hash_members(MemberSet& set) {
     count = std::min(count, context_.settings.scale_threshold(kHashedElementsPerRow));
   }
   count_steps(count);
-  // The table is up to half empty, and has a control byte for each slot.
-  if (set.hashed_count == 0) require_value_memory(2 * elements.size() * (sizeof(Value) + 1));
-  set.elements.reserve(elements.size());
+  if (set.hashed_count == 0) {
+    // The table is up to half empty, and has a control byte for each slot.
+    context_.require_value_memory(2 * elements.size() * (sizeof(Value) + 1));
+    try {
+      set.elements.reserve(elements.size());
+    } catch (const std::bad_alloc&) {
+      // Abseil has set the capacity without a table, so the destructor would crash.
+      std::construct_at(&set.elements);
+      throw;
+    }
+  }
   const std::span<const Value> added = elements.subspan(set.hashed_count, count);
   set.elements.insert(added.begin(), added.end());
   set.hashed_count += count;

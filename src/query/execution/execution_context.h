@@ -48,6 +48,7 @@ struct ExecutionContext {
   WorkBudget step_allowance = std::numeric_limits<WorkBudget>::max();
   std::size_t used_bytes = 0;                       // The sum of all MemoryAccounts.
   std::size_t granted_bytes = kMemoryGrantBytes;    // What require_spare_memory has accepted.
+  std::size_t value_bytes = 0;                      // The sum of all calls of require_value_memory.
   const std::atomic<bool>* is_cancelled = nullptr;  // Set on a worker thread.
   std::uint64_t edge_count = 0;
   std::uint64_t node_count = 0;
@@ -127,6 +128,15 @@ struct ExecutionContext {
     GRAPH_CHECK(used_bytes == 0, "{} bytes are accounted after all rows were released", used_bytes);
     shared_values.clear();
     granted_bytes = kMemoryGrantBytes;
+    value_bytes = 0;
+  }
+
+  // For a value, or an index of one, that no MemoryAccount has. Each execution has its own copy of
+  // a parameter. Throws kThrottled unless their sum is within the grant, or this one is spare.
+  void require_value_memory(std::size_t byte_count) {
+    value_bytes += byte_count;
+    if (value_bytes > kMemoryGrantBytes) [[unlikely]]
+      require_spare_memory(byte_count);
   }
 
   void begin_slice(WorkBudget slice_budget) {

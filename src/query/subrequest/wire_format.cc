@@ -2,7 +2,6 @@
 
 #include "base/codec.h"
 #include "query/execution/execution_context.h"
-#include "query/execution/large_value_memory.h"
 
 namespace epochgraph {
 
@@ -273,7 +272,7 @@ void decode_definition(ByteReader& reader, DefinedValues& defined_values,
     require_well_formed(value && value->get_byte_size() > sizeof(Value));
     require_declared_elements(*value, context.get_schema());
     context.charge_bytes(2 * value->get_byte_size());
-    require_value_memory(value->get_byte_size());
+    context.require_value_memory(value->get_byte_size());
     context.shared_values.add_value(digest, *value);
   }
   defined_values.try_emplace(digest, get_shared_value(digest, context));
