@@ -204,6 +204,7 @@ Some commit ids [no longer resolve](design/unreleased-work.md#commit-ids-that-no
 - [Narrowed promises and contradictions of the manual](design/promises-and-contradictions.md)
 - [Tests that could not fail, and the disk space of CI](design/stricter-tests.md)
 - [A check of the fixes of sequencers and storage nodes](design/core-fixes-check.md)
+- [A check of the operator's tools before 0.3.1](design/check-of-the-tools-0.3.1.md)
 - [A check of compressed fetches, source priorities and upgraded imports](design/connector-check.md)
 - [A check of the fixes of aggregates, clocks and sessions](design/aggregates-and-clocks-check.md)
 - [A check of the fixes of checkouts, queries and gateways](design/check-of-checkouts-and-queries.md)
@@ -321,6 +322,7 @@ One entry for each bug: who found it, its cause, the fix and its test. The READM
 - [LOSS-471: replacement storage nodes deleted their WALs in a read outage](bugs/LOSS-471-unreadable-topology.md)
 - [LOSS-472: an outdated replica counted as a source for a repair](bugs/LOSS-472-outdated-repair-source.md)
 - [LOSS-473: two sequencers that started in a read outage lost acknowledged commands](bugs/LOSS-473-unreadable-logs-elect-an-old-one.md)
+- [LOSS-475: `backup recover` omitted the query sets when reads failed](bugs/LOSS-475-recovery-skips-an-unreadable-log.md)
 - [WRONG-1: a deposed Kafka leader made stale data look fresh](bugs/WRONG-1-deposed-kafka-leader.md)
 - [WRONG-2: a gateway whose clocks stood still served old data as fresh](bugs/WRONG-2-frozen-gateway.md)
 - [WRONG-3: deleted nodes returned after a halt or an added partition](bugs/WRONG-3-node-deletes-after-halt.md)
@@ -613,6 +615,7 @@ One entry for each bug: who found it, its cause, the fix and its test. The READM
 - [CRASH-433: a source aborts gateways with a small `RLIMIT_DATA`](bugs/CRASH-433-thread-stacks-of-a-source.md)
 - [CRASH-452: one request with many lists ended a storage node](bugs/CRASH-452-many-lists-end-a-storage-node.md)
 - [CRASH-470: sequencers that started in a read outage never read their logs again](bugs/CRASH-470-unreadable-logs-are-not-reread.md)
+- [CRASH-474: self-repair onto a spare stopped the upserts of its neighbors](bugs/CRASH-474-spare-takes-its-neighbors-reserve.md)
 - [CRASH-490: a query set stores no aggregate of a costly expression](bugs/CRASH-490-costly-expression-is-not-stored.md)
 - [CRASH-496: load shedding gave up during timeouts, and started after a short burst](bugs/CRASH-496-shedding-depends-on-chance.md)
 - [SEC-1: input after a TLS `close_notify` was buffered without a limit](bugs/SEC-1-input-after-close-notify.md)

@@ -1,14 +1,15 @@
 """A read that fails with EIO proves no damage, so a starting node stops and keeps its files."""
 
 import signal
+import subprocess
 from pathlib import Path
 
 import pytest
 
 from harness.client import wait_until
-from harness.cluster import Cluster
+from harness.cluster import BINARY, Cluster
 from harness.events import upsert_node
-from harness.read_faults import is_node_running, restart_with_read_fault
+from harness.read_faults import is_node_running, make_fault_prefix, restart_with_read_fault
 
 SCHEMA = {"nodes": {"Card": {"id": "int", "props": {"note": "string"}}}}
 NOTE_QUERY = "MATCH (c:Card) RETURN c.note"
@@ -58,3 +59,15 @@ def test_nodes_that_start_in_a_read_outage_stop_and_keep_their_files(
     cluster.start_nodes()
     cluster.wait_until_healthy()
     assert cluster.create_client().fetch_rows(NOTE_QUERY) == [["stored value"]]
+
+
+def test_recovery_fails_in_a_read_outage(start_cluster, tmp_path: Path) -> None:
+    """LOSS-475: the log that it would skip has the query sets."""
+    cluster = start_loaded_cluster(start_cluster)
+    cluster.stop_nodes()
+    directories = [node["data_dir"] for node in cluster.get_nodes() if node["roles"] != ["gateway"]]
+    segment_path = wait_for_segment(Path(cluster.get_nodes("sequencer")[0]["data_dir"]))
+    command = [BINARY, "backup", "recover", *directories, "--to", tmp_path / "backup"]
+    prefix = make_fault_prefix(cluster, segment_path)
+    result = subprocess.run([*prefix, *command], capture_output=True, text=True, timeout=120)
+    assert result.returncode == 1 and "Input/output error" in result.stderr, result.stderr

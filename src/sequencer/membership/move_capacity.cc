@@ -90,6 +90,15 @@ std::uint64_t count_neighbor_bytes(const Topology& topology, const CapacityTable
   return byte_count;
 }
 
+// True if another server has a replica, or a copy of one, that needs `resource`.
+bool has_hosting_neighbor(const Topology& topology, const CapacityTable& capacities,
+                          ServerId target, const Headroom& resource) {
+  return std::ranges::any_of(topology.servers, [&](const ServerDescriptor& server) {
+    return shares_resource(topology, capacities, target, server.id, resource) &&
+           !topology.get_hosted_partitions(server.id).empty();
+  });
+}
+
 }  // namespace
 
 std::optional<std::string> describe_shortage(const Topology& topology,
@@ -103,7 +112,10 @@ std::optional<std::string> describe_shortage(const Topology& topology,
   for (const Headroom& resource : {headroom->memory, headroom->disk}) {
     const std::uint64_t neighbor_bytes =
         count_neighbor_bytes(topology, progress.get_capacities(), target, resource);
-    if (reserve_use == ReserveUse::kHalf && hosted.empty() && neighbor_bytes == 0) continue;
+    const bool may_use_reserve =
+        reserve_use == ReserveUse::kHalf &&
+        !has_hosting_neighbor(topology, progress.get_capacities(), target, resource);
+    if (may_use_reserve && hosted.empty()) continue;
     const bool is_disk = resource.kind == ResourceKind::kDisk;
     const std::uint64_t needed_bytes = is_disk ? growth.checkpoint_bytes : growth.memory_bytes;
     std::uint64_t kept_bytes = resource.reserve_bytes;
@@ -111,7 +123,7 @@ std::optional<std::string> describe_shortage(const Topology& topology,
     const std::uint64_t half_bytes =
         (is_disk ? DiskSpace{resource.limit_bytes}.get_reserve_bytes() : kept_bytes) / 2;
     std::string_view share;
-    if (reserve_use == ReserveUse::kHalf) {
+    if (may_use_reserve) {
       kept_bytes = subtract_saturated(kept_bytes, half_bytes);
       share = "half of ";
     } else if (reserve_use == ReserveUse::kKeepMargin) {

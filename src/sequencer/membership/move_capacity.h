@@ -12,7 +12,7 @@ namespace epochgraph {
 enum class ReserveUse : std::uint8_t {
   kNone,
   // For a lost replica on a spare. The other half leaves room for deletes. A server without other
-  // replicas may be filled.
+  // replicas may be filled. Like kNone for a resource that a server with replicas shares.
   kHalf,
   // For a lost replica on another server, whose own replicas must be able to grow: half a reserve
   // stays free above the reserve.

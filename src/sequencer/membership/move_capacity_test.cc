@@ -73,5 +73,17 @@ TEST_F(MoveCapacityTest, CopiesOnOneFileSystemShareItsSpace) {
   EXPECT_TRUE(has_room());
 }
 
+// CRASH-474.
+TEST_F(MoveCapacityTest, SpareTakesNoReserveOfAServingNeighbor) {
+  topology_.partitions[0] = {.replicas = {kSource, kNeighbor}};
+  CapacityReport report{.file_system_id = 7};
+  report.headroom.disk = {ResourceKind::kDisk, 1 << 30, kReplicaBytes + (1 << 20), 2 << 20};
+  progress_.get_capacities().record_report(kTarget, report);
+  report_headroom(kNeighbor, ResourceKind::kDisk, 1 << 30, 7);
+  EXPECT_FALSE(has_room(ReserveUse::kHalf));
+  report_headroom(kNeighbor, ResourceKind::kDisk, 1 << 30, 8);
+  EXPECT_TRUE(has_room(ReserveUse::kHalf));
+}
+
 }  // namespace
 }  // namespace epochgraph
