@@ -25,6 +25,10 @@ Discarding the downtime altogether would have brought CRASH-262 back. So would a
 The first attempt sent the field only after `ancestry`, which a member that has never restarted lacks; `SmallStepAtARebootOfTheMajorityNeedsConfirmation` failed with it.
 A member whose own downtime was never adopted, because its clock was corrected, sends no time. If all rebooted so, they still adopt a later step up to that size, as before.
 
+**Fourth fix.** An election can end up to 100 ms before the running member's next update, as when it votes for a member that was started with `trust-sequencer`. The rebooted leader then knew no verified clock, and adopted a gap of up to a minute with its first epoch.
+A leader without any verified clock now waits up to 1 s for the voters that it has never heard. `RebootedLeaderWaitsForTheClockOfARunningMember` fails without that, with epoch time 40 s ahead.
+After a reboot of all sequencers of which one stays down, the first epoch is therefore 1 s later.
+
 **What remains.** The rebooted sequencers hear no process that has run since the time was last confirmed, as after a reboot of all, and have clocks that are ahead by less than the step limit. After a reboot of all, the inputs equal those of a longer downtime, so every rule that ever adopts a downtime by itself adopts this error too.
 The only other rule needs an operator after every such reboot. `tests/known_bugs/test_clock_gaps.py` has the expected failure.
 

@@ -183,6 +183,36 @@ TEST_F(ClockTest, SmallStepAtARebootOfTheMajorityNeedsConfirmation) {
   }
 }
 
+// An election can end before the next PeerUpdate of the member that has kept running.
+TEST_F(ClockTest, RebootedLeaderWaitsForTheClockOfARunningMember) {
+  const ServerId running_member = kMembers.back();
+  const auto rebooted_members = std::span(kMembers).first(2);
+  cluster.run_for(2s);
+  cluster.sequencers[running_member]->withdraw_candidacy();
+  set_offset(40s);
+  cluster.simulator.network.message_filter = [&](ServerId sender, ServerId, MessageType type,
+                                                 std::string_view) {
+    return sender != running_member || type != PeerUpdate::kType;
+  };
+  for (const ServerId id : rebooted_members) {
+    write_clock_file_of_earlier_boot(id);
+    cluster.cut_power(id);
+  }
+  cluster.run_for(1s);
+  ASSERT_TRUE(trust_sequencer_directory(cluster.simulator.get_server(kMembers.front()).disk,
+                                        SimulatedServer::kDataDirectory));
+  for (const ServerId id : rebooted_members) ASSERT_TRUE(cluster.start_sequencer(id));
+  ASSERT_TRUE(cluster.run_until([&] {
+    return std::ranges::any_of(rebooted_members,
+                               [&](ServerId id) { return cluster.sequencers[id]->is_leader(); });
+  }));
+  cluster.run_for(100ms);
+  cluster.simulator.network.message_filter = nullptr;
+  cluster.run_for(40s);
+  expect_epoch_time(0s, 1s);
+  EXPECT_TRUE(is_time_unconfirmed());
+}
+
 TEST_F(ClockTest, SlowCommitsAfterARebootOfTheMajorityNeedNoConfirmation) {
   const auto rebooted_members = std::span(kMembers).first(2);
   const auto set_disk_latency = [&](Duration latency) {

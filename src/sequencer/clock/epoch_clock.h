@@ -23,6 +23,8 @@ struct GroupTime {
   TimestampMs max_wall_time = kMaxTimestampMs;
   // The age of the step that has brought this member's wall clock to the majority's, if any.
   std::int64_t step_age_ms = 0;
+  // Whether some voter has sent this process no clock yet.
+  bool has_unknown_clock = false;
 
   bool is_majority_running() const { return min_wall_time > kMinTimestampMs; }
 };

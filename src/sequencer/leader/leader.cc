@@ -20,6 +20,8 @@ constexpr Duration kMinTenureBeforeHandover = 10s;
 constexpr Duration kMaxCommitStall = 3s;
 // A longer interval between two epochs is an outage, such as a pause of the leader.
 constexpr Duration kMaxSealInterval = 1s;
+// A running member's next PeerUpdate arrives within this time after an election.
+constexpr Duration kUnknownClockTimeout = 1s;
 constexpr std::size_t kMaxWaitingCommandCount = 4096;
 constexpr std::size_t kMaxUncommittedEpochCount = 4096;
 
@@ -331,6 +333,11 @@ ClusterVersion Leader::get_log_version() const {
 bool Leader::seal_epoch(MonotonicTime now) {
   const std::optional<GroupTime> group_time = peers.compute_group_time(raft.get_log().get_voters());
   if (!group_time || tail_.sealed.size() >= kMaxUncommittedEpochCount) return false;
+  // Without a verified clock the wall clocks decide, but the unknown one may have measured the time.
+  if (!group_time->latest_time && group_time->has_unknown_clock &&
+      tail_.clock.get_timestamp() != 0 && now < start_time_ + kUnknownClockTimeout) {
+    return false;
+  }
   GRAPH_CHECK(raft.is_leader() && raft.get_term() == term_,
               "the leader of term {} seals an epoch in term {}", term_, raft.get_term());
   GRAPH_CHECK(is_ready() || !has_open_content(),

@@ -185,6 +185,7 @@ std::optional<GroupTime> PeerExchange::compute_group_time(
   }
   const std::size_t majority_index = voters.size() / 2;
   if (wall_times.size() <= majority_index) return std::nullopt;
+  const bool has_unknown_clock = wall_times.size() < voters.size();
   // Like a silent voter, one that was never heard keeps time moving when another clock is behind.
   // It completes no majority of known or verified clocks.
   if (reference_time && times.size() > majority_index) {
@@ -193,7 +194,8 @@ std::optional<GroupTime> PeerExchange::compute_group_time(
   }
   std::ranges::sort(times, std::greater<>());
   std::ranges::sort(wall_times, std::greater<>());
-  GroupTime group{.majority_wall_time = wall_times[majority_index]};
+  GroupTime group{.majority_wall_time = wall_times[majority_index],
+                  .has_unknown_clock = has_unknown_clock};
   if (std::abs(clock_.get_wall_time() - group.majority_wall_time) <= kClockToleranceMs)
     group.step_age_ms = clock_.compute_step_age_ms();
   if (times.size() > majority_index) group.majority_time = times[majority_index];
