@@ -45,6 +45,7 @@ a copy at the speed of the link. Only throttling all ingestion for one replica c
 `test_rebuild_fits_without_one_replicated_index_per_copy` and
 `test_rebuild_logs_each_indexed_update_once` in `tests/cluster/memory/test_storage_memory.py`. Both fail
 with 0.2.0. The `SlowCopyTest` cases are in `src/storage/resource_limits_test.cc`.
+`tests/known_bugs/test_slow_copies.py` has the expected failure of what remains, over a link of 24 Mbit/s. It passes if the receiver can create its spill file.
 
 ## Cost
 

@@ -21,3 +21,4 @@ spare memory now serializes the rest of the copy at full speed into an unlinked 
 sources' bandwidth, so that its copy stays slow.
 
 **What remains.** Such a source still waits while the link or the receiver is too slow for the updates. `SourceThatASlowCopyHasFilledCatchesUp` has that case.
+`tests/known_bugs/test_slow_copies.py` has the expected failure, over a link of 2 Mbit/s. It passes if the sources can create their spill files.

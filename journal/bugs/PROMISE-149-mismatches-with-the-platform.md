@@ -21,6 +21,6 @@ No kubelet, systemd or swap was run: the tests use copies of the kernel's files,
 
 **Still open.** The disruption budget sees only readiness, so an eviction is allowed while another zone's replica waits for memory, and acknowledgements stop until the pod returns.
 A readiness that fails during that wait would also remove the pod's gateway from the Service. Zones hold equal data, so all would fail together, and a shortage of memory would stop every query.
-No test shows it.
+`tests/known_bugs/test_disruption_budget.py` is the expected failure. It reads the probe and stops the other node itself, without Kubernetes.
 
 **Cost.** A lock and a copy of each file per memory measurement. `deploy` needs the right to forward ports, and waits for any problem of the status unless `SKIP_STATUS_CHECK=1` is set.

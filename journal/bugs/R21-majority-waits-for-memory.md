@@ -2,7 +2,11 @@
 
 **Found by** a model's review of the project's records.
 
-**Symptom.** Ingestion stops. By the manual, a restart with the same limits then also fails all queries, until the nodes get more memory.
+**Symptom.** Ingestion stops until the nodes get more memory. By the manual, a restart with the same limits then also failed all queries.
 
-**Open.** No fix was tried, and there is no test. The failure of queries did not reproduce in three runs with one replica whose next epoch waited: after a restart with the same limit, they were answered.
-A replay that itself does not fit was not tried. A node could serve its last applied epoch while its replay waits.
+**That did not reproduce** in ten runs with one storage node whose next epoch waited under `RLIMIT_DATA`. Seven of them covered long strings, small indexed nodes and edges, 1 to 8 partitions, and settings with and without early checkpoints.
+After each restart with the same limit, the replay reached the closed epoch, and queries were answered.
+
+**What does fail.** After a restart with 65% of the memory that the node had used, its replay waited at epoch 53, and queries at the closed epoch 59 got `UNAVAILABLE`. With 85% they were answered.
+
+**Open, without a test.** Both remaining symptoms need data that exceeds the memory, so no test can assert another outcome. An answer at the replay's epoch would be older than earlier answers.

@@ -14,4 +14,4 @@ if that is more; librdkafka fetches the rest again, as after a truncated respons
 
 **Open.** One batch of each partition is still decompressed whole.
 
-**Test.** `tests/cluster/memory/test_kafka_memory.py`.
+**Test.** `tests/cluster/memory/test_kafka_memory.py`. `tests/known_bugs/test_kafka_batch_memory.py` is the expected failure: one batch of 0.3 MiB raised the peak by 307 MiB.

@@ -17,3 +17,4 @@ replica skip to the start of the log, which needs the catalog of that position.
 **Cost.** Up to 100,000 empty epochs in the sequencers' log and memory during a build.
 
 **Test.** `BulkLoadTest.FinishesAfterTheLossOfItsOnlyCheckpoints` fails without the fix.
+`StrandedLoadTest` is the expected failure, in the simulator and with a limit of 10 epochs. With the real limit it failed in the same way, after 90 simulated minutes, which took 5 minutes. Real processes would need the 90.

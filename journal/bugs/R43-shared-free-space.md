@@ -14,3 +14,4 @@ An empty spare may be filled only while no neighbor is copying.
 **What remains.** Subvolumes and network mounts have different ids, and containers with addresses of their own look like hosts. A report has only the tightest limit of memory, and sizes are one measurement old.
 
 **Test.** `MoveCapacityTest`; three of its four cases fail without the fix.
+`tests/known_bugs/test_shared_free_space.py` is the expected failure, with two overlay mounts of one disk. It passes with bind mounts, which have one id.

@@ -60,7 +60,10 @@ A driver takes no state from an uncommitted transaction, and names no session. S
 | --- | --- |
 | T reaches a gateway G that is cut off | In history A, all hosts that G cannot reach, with most sequencers, lose power at time t. G must answer N with its last closed epoch E. In history B, they are only cut off at t. To them G is down, so they must close later epochs and answer with one, which a session reads and rolls back. G receives the same input in both, so it answers T with E. A lease only moves the error: either G refuses in A, or the others stop when G is down. |
 | A partition's running replicas cannot apply the unclosed epoch, as when they wait for memory | N must read that partition at the closed epoch, and T must not. The gateway answers both, once the partition has lagged for 1 s. |
-| The client has lost its connection, the first gateway has not noticed, and T follows within 500 ms or only the bookmark was lost | The cluster sees an open or a committed transaction, and N. It would have to bind every transaction to the epoch of each such one, so that one bounded client moves all default reads in every stall, also past a partition that has just begun to lag. That rule is possible, and was not built because of this cost. |
+| The client has lost its connection, the first gateway has not noticed, and T follows within 500 ms or only the bookmark was lost | The cluster sees an open or a committed transaction, and N. N must read the last closed epoch, which default reads are promised in a stall, and T must not. |
+
+**A failed attempt** at the last case announced each unclosed epoch at once, not after 500 ms. Its expected failure then passed. But after one committed transaction with `max_staleness_ms` in a stall,
+another session's default read got that unclosed epoch 12, not the closed epoch 6. One bounded client would so move all default reads in every stall, also past a partition that has just begun to lag. The change was discarded.
 
 Refusing transactions on a gateway without a leader, as the record suggests, is the first horn: it ends all Bolt queries while most sequencers are down.
 Refusing only while another gateway is ready keeps those, but covers only a gateway that reaches gateways and no sequencer, and only from 2.5 s on, since readiness outlasts a leader by 2 s.

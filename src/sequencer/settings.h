@@ -36,6 +36,8 @@ struct SequencerSettings {
   std::int64_t rebuild_delay_ms = 120'000;
   std::int64_t max_concurrent_moves = 8;
   ErasureSettings erasure;
+  // The most epochs that the log keeps for a sealed bulk load. Only tests change it.
+  std::uint64_t max_load_epoch_count = 100'000;
 
   void visit_settings(SettingVisitor& visitor) {
     visitor.visit("election_timeout_ms", election_timeout_ms,

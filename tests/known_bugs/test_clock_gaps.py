@@ -33,6 +33,24 @@ def test_upsert_of_a_hidden_edge_starts_anew(
     require_fix(client.fetch_rows("MATCH ()-[r]->() RETURN r.note", min_epoch=epoch) == [[None]])
 
 
+@expect_bug("R10")
+def test_wrong_clocks_hide_no_recent_edge(
+    start_cluster: Callable[..., Cluster], tmp_path: Path
+) -> None:
+    cluster = start_cluster(partitions=1, replicas=1)
+    client = cluster.create_client()
+    client.put_schema(SCHEMA)
+    client.append_events([upsert_edge("E", ("A", 1), ("A", 2), at=get_time_ms())])
+    count_query = "MATCH ()-[r]->() RETURN count(r)"
+    assert client.fetch_rows(count_query) == [[1]]
+    reboot_sequencers(cluster, tmp_path, 2 * HOUR_S)
+    cluster.wait_until_healthy()
+    epoch = client.append_events([{"op": "noop"}])["epoch"]
+    body = client.post_query(count_query, min_epoch=epoch).get_success_body()
+    if body["rows"] == [[0]]:
+        raise BugIsPresent(f"the edge is hidden at the unconfirmed_time {body['unconfirmed_time']}")
+
+
 @expect_bug("R2")
 def test_wrong_clocks_after_a_reboot_of_all_sequencers_expire_no_edge(
     start_cluster: Callable[..., Cluster], tmp_path: Path

@@ -1,5 +1,6 @@
 // Faults at chosen points of a bulk load, which random ones rarely reach.
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 
 #include "rpc/stream_state_messages.h"
 #include "rpc/transfer_messages.h"
@@ -18,6 +19,9 @@ constexpr std::uint64_t kMemoryBytes = 60 << 20;
 class BulkLoadTest : public testing::TestWithParam<std::uint64_t> {
  protected:
   using DropFilter = std::function<bool(ServerId receiver, MessageType, std::string_view payload)>;
+
+  explicit BulkLoadTest(std::uint64_t max_load_epoch_count = SequencerSettings().max_load_epoch_count)
+      : cluster_(simulator_, history_, {.partition_count = 2}, make_settings(max_load_epoch_count)) {}
 
   void start_load(DropFilter should_drop = {}) {
     simulator_.network.message_filter = [this, should_drop = std::move(should_drop)](
@@ -83,8 +87,9 @@ class BulkLoadTest : public testing::TestWithParam<std::uint64_t> {
                                [](const auto& file) { return is_run_file(file.first); });
   }
 
-  static ClusterSettings make_settings() {
+  static ClusterSettings make_settings(std::uint64_t max_load_epoch_count) {
     ClusterSettings settings;
+    settings.sequencer.max_load_epoch_count = max_load_epoch_count;
     settings.sequencer.retention_ms = 1000;
     settings.sequencer.snapshot_interval_ms = 500;
     settings.storage.wal_segment_bytes = 8 << 10;
@@ -94,6 +99,31 @@ class BulkLoadTest : public testing::TestWithParam<std::uint64_t> {
 
   static bool is_run_file(const std::string& path) {
     return path.find("/runs/") != std::string::npos;
+  }
+
+  // The first server gets no runs, the second no epochs for `delivery_delay` before the commit, and
+  // the third loses its disk with the only checkpoints.
+  void lose_only_checkpoints(Duration delivery_delay) {
+  start_load([this](ServerId receiver, MessageType type, std::string_view) {
+    if (receiver == servers_[0] && (type == RunDelivery::kType || type == RunRepairReply::kType))
+      return true;
+    if (type == LoadReport::kType) return delays_commit_;
+    return delays_copies_ && (type == TransferBatch::kType ||
+                             (receiver == servers_[1] && type == EpochDelivery::kType));
+  });
+  wait_until([this] { return get_load().is_sealed(); });
+  simulator_.scheduler.run_for(1s);
+  delays_copies_ = true;
+  simulator_.scheduler.run_for(delivery_delay);
+  delays_commit_ = false;
+  wait_until([this] { return get_load().is_committed(); });
+  simulator_.get_server(servers_[1]).cut_power();
+  simulator_.scheduler.run_for(60s);
+  ASSERT_FALSE(has_run_files(servers_[2]));
+  simulator_.get_server(servers_[2]).cut_power();
+  simulator_.get_server(servers_[2]).disk.restore_image({});
+  delays_copies_ = false;
+  for (const ServerId server : {servers_[1], servers_[2]}) cluster_.restart_server(server);
   }
 
   // Every replica must end up with the loaded graph and without run files.
@@ -112,12 +142,14 @@ class BulkLoadTest : public testing::TestWithParam<std::uint64_t> {
 
   Simulator simulator_{GetParam()};
   History history_{1, 1s};
-  SimulatedCluster cluster_{simulator_, history_, {.partition_count = 2}, make_settings()};
+  SimulatedCluster cluster_;
   Workload workload_{simulator_, cluster_, history_};
   FaultInjector faults_{simulator_, cluster_, workload_};
   BulkLoader loader_{simulator_, cluster_, history_};
   const std::vector<ServerId> servers_ = cluster_.get_topology().partitions[0].replicas;
   std::map<MessageType, std::uint64_t> message_counts_;
+  bool delays_commit_ = true;
+  bool delays_copies_ = false;
 };
 INSTANTIATE_TEST_SUITE_P(Seeds, BulkLoadTest, testing::Range<std::uint64_t>(1, 4));
 
@@ -312,29 +344,22 @@ TEST_P(BulkLoadTest, ServerThatCannotBuildKeepsItsRunsUntilItIsDrained) {
 // Of the three servers, the first has no runs, the second loses the log after its build, and the
 // third loses its disk with the only checkpoints.
 TEST_P(BulkLoadTest, FinishesAfterTheLossOfItsOnlyCheckpoints) {
-  bool delays_commit = true;
-  bool delays_copies = false;
-  start_load([&](ServerId receiver, MessageType type, std::string_view) {
-    if (receiver == servers_[0] && (type == RunDelivery::kType || type == RunRepairReply::kType))
-      return true;
-    if (type == LoadReport::kType) return delays_commit;
-    return delays_copies && (type == TransferBatch::kType ||
-                             (receiver == servers_[1] && type == EpochDelivery::kType));
-  });
-  wait_until([this] { return get_load().is_sealed(); });
-  simulator_.scheduler.run_for(1s);
-  delays_copies = true;
-  simulator_.scheduler.run_for(17s);
-  delays_commit = false;
-  wait_until([this] { return get_load().is_committed(); });
-  simulator_.get_server(servers_[1]).cut_power();
-  simulator_.scheduler.run_for(60s);
-  ASSERT_FALSE(has_run_files(servers_[2]));
-  simulator_.get_server(servers_[2]).cut_power();
-  simulator_.get_server(servers_[2]).disk.restore_image({});
-  delays_copies = false;
-  for (const ServerId server : {servers_[1], servers_[2]}) cluster_.restart_server(server);
+  lose_only_checkpoints(17s);
   expect_loaded_graph();
+}
+
+// An expected failure: the open part of R26. The default limit takes 90 simulated minutes.
+class StrandedLoadTest : public BulkLoadTest {
+ protected:
+  StrandedLoadTest() : BulkLoadTest(/*max_load_epoch_count=*/10) {}
+};
+INSTANTIATE_TEST_SUITE_P(Seeds, StrandedLoadTest, testing::Values(1));
+
+TEST_P(StrandedLoadTest, FinishesAfterAReplicaHasMissedMoreEpochsThanTheLogKeeps) {
+  ASSERT_NO_FATAL_FAILURE(lose_only_checkpoints(17s));
+  const bool is_load_finished =
+      simulator_.scheduler.run_until([this] { return loader_.is_committed(); }, 60s);
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_load_finished), "is_load_finished");
 }
 
 // A server with a full disk trims its WAL, although the log no longer starts at epoch 0.

@@ -25,12 +25,11 @@ Duration get_lease_duration(const SequencerSettings& settings) {
 // The replicas whose builds commit a bulk load can install them only by following the log to the
 // commit epoch. Until that is safe, they may be another majority than the one that sets
 // `safe_epoch`. The epochs after the seal are empty; their number bounds the history's memory.
-Epoch limit_to_load(Epoch safe_epoch, const EpochHistory& history) {
-  constexpr std::uint64_t kMaxRetainedEpochCount = 100'000;
+Epoch limit_to_load(Epoch safe_epoch, const EpochHistory& history, std::uint64_t max_epoch_count) {
   const std::optional<format::StoredLoad>& load = history.get_catalog().load;
   if (!load || !load->is_sealed() || (load->is_committed() && load->commit_epoch <= safe_epoch))
     return safe_epoch;
-  const std::uint64_t retained_count = std::min(safe_epoch.value, kMaxRetainedEpochCount);
+  const std::uint64_t retained_count = std::min(safe_epoch.value, max_epoch_count);
   return std::min(safe_epoch,
                   Epoch(std::max(load->seal_epoch.value - 1, safe_epoch.value - retained_count)));
 }
@@ -50,7 +49,7 @@ void LogTrimmer::trim_log(MonotonicTime now) {
   if (detect_definition_change()) next_retirement_time_.reset();
 
   const std::optional<TrimPoint> point = history_.find_trim_point(
-      std::min({history_.find_index(limit_to_load(safe_epoch, history_)),
+      std::min({history_.find_index(limit_to_load(safe_epoch, history_, settings_.max_load_epoch_count)),
                 compute_retained_index(now), driver_.get_member().get_durable_index()}));
   if (!point) return;
   const raft::LogIndex first_index = history_.get_first_index();
