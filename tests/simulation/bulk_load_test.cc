@@ -20,8 +20,10 @@ class BulkLoadTest : public testing::TestWithParam<std::uint64_t> {
  protected:
   using DropFilter = std::function<bool(ServerId receiver, MessageType, std::string_view payload)>;
 
-  explicit BulkLoadTest(std::uint64_t max_load_epoch_count = SequencerSettings().max_load_epoch_count)
-      : cluster_(simulator_, history_, {.partition_count = 2}, make_settings(max_load_epoch_count)) {}
+  explicit BulkLoadTest(
+      std::uint64_t max_load_epoch_count = SequencerSettings().max_load_epoch_count)
+      : cluster_(simulator_, history_, {.partition_count = 2},
+                 make_settings(max_load_epoch_count)) {}
 
   void start_load(DropFilter should_drop = {}) {
     simulator_.network.message_filter = [this, should_drop = std::move(should_drop)](
@@ -104,26 +106,26 @@ class BulkLoadTest : public testing::TestWithParam<std::uint64_t> {
   // The first server gets no runs, the second no epochs for `delivery_delay` before the commit, and
   // the third loses its disk with the only checkpoints.
   void lose_only_checkpoints(Duration delivery_delay) {
-  start_load([this](ServerId receiver, MessageType type, std::string_view) {
-    if (receiver == servers_[0] && (type == RunDelivery::kType || type == RunRepairReply::kType))
-      return true;
-    if (type == LoadReport::kType) return delays_commit_;
-    return delays_copies_ && (type == TransferBatch::kType ||
-                             (receiver == servers_[1] && type == EpochDelivery::kType));
-  });
-  wait_until([this] { return get_load().is_sealed(); });
-  simulator_.scheduler.run_for(1s);
-  delays_copies_ = true;
-  simulator_.scheduler.run_for(delivery_delay);
-  delays_commit_ = false;
-  wait_until([this] { return get_load().is_committed(); });
-  simulator_.get_server(servers_[1]).cut_power();
-  simulator_.scheduler.run_for(60s);
-  ASSERT_FALSE(has_run_files(servers_[2]));
-  simulator_.get_server(servers_[2]).cut_power();
-  simulator_.get_server(servers_[2]).disk.restore_image({});
-  delays_copies_ = false;
-  for (const ServerId server : {servers_[1], servers_[2]}) cluster_.restart_server(server);
+    start_load([this](ServerId receiver, MessageType type, std::string_view) {
+      if (receiver == servers_[0] && (type == RunDelivery::kType || type == RunRepairReply::kType))
+        return true;
+      if (type == LoadReport::kType) return delays_commit_;
+      return delays_copies_ && (type == TransferBatch::kType ||
+                                (receiver == servers_[1] && type == EpochDelivery::kType));
+    });
+    wait_until([this] { return get_load().is_sealed(); });
+    simulator_.scheduler.run_for(1s);
+    delays_copies_ = true;
+    simulator_.scheduler.run_for(delivery_delay);
+    delays_commit_ = false;
+    wait_until([this] { return get_load().is_committed(); });
+    simulator_.get_server(servers_[1]).cut_power();
+    simulator_.scheduler.run_for(60s);
+    ASSERT_FALSE(has_run_files(servers_[2]));
+    simulator_.get_server(servers_[2]).cut_power();
+    simulator_.get_server(servers_[2]).disk.restore_image({});
+    delays_copies_ = false;
+    for (const ServerId server : {servers_[1], servers_[2]}) cluster_.restart_server(server);
   }
 
   // Every replica must end up with the loaded graph and without run files.

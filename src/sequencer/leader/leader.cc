@@ -333,7 +333,8 @@ ClusterVersion Leader::get_log_version() const {
 bool Leader::seal_epoch(MonotonicTime now) {
   const std::optional<GroupTime> group_time = peers.compute_group_time(raft.get_log().get_voters());
   if (!group_time || tail_.sealed.size() >= kMaxUncommittedEpochCount) return false;
-  // Without a verified clock the wall clocks decide, but the unknown one may have measured the time.
+  // Without a verified clock the wall clocks decide, but the unknown one may have measured the
+  // time.
   if (!group_time->latest_time && group_time->has_unknown_clock &&
       tail_.clock.get_timestamp() != 0 && now < start_time_ + kUnknownClockTimeout) {
     return false;

@@ -48,9 +48,9 @@ void LogTrimmer::trim_log(MonotonicTime now) {
   // The previous definition may hold a password in plain text, or under a retired secret.
   if (detect_definition_change()) next_retirement_time_.reset();
 
-  const std::optional<TrimPoint> point = history_.find_trim_point(
-      std::min({history_.find_index(limit_to_load(safe_epoch, history_, settings_.max_load_epoch_count)),
-                compute_retained_index(now), driver_.get_member().get_durable_index()}));
+  const std::optional<TrimPoint> point = history_.find_trim_point(std::min(
+      {history_.find_index(limit_to_load(safe_epoch, history_, settings_.max_load_epoch_count)),
+       compute_retained_index(now), driver_.get_member().get_durable_index()}));
   if (!point) return;
   const raft::LogIndex first_index = history_.get_first_index();
   const std::uint64_t released_bytes =
