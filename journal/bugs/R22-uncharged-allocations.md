@@ -7,4 +7,4 @@ Probably it charged against its earlier measurement.
 
 **Open.** The decoded parameters of sub-requests are now charged ([CRASH-412](CRASH-412-long-list-ends-a-storage-node.md)). No fix was tried for the other cases.
 
-**Test.** `tests/known_bugs/test_uncharged_allocations.py` is the expected failure. A storage node with 60 replicas is down while a schema with 25,600 edge properties is accepted, and ends with `bad_alloc` when it applies that schema.
+**Test.** `tests/known_bugs/test_uncharged_allocations.py` is the expected failure. A storage node with 60 replicas is down while a schema with 64,000 edge properties is accepted, and ends with `bad_alloc` when it applies that schema. In one of 145 runs it ended without any message.

@@ -126,7 +126,8 @@ def test_acknowledgements_continue_during_a_copy_over_a_slow_link(cluster: Clust
             time.sleep(0.03)
 
 
-@expect_bug("CRASH-13")
+# A copy finishes if a loaded machine slows the ingestion enough.
+@expect_bug("CRASH-13", is_race=True)
 def test_copy_finishes_although_its_log_exceeds_the_spare_memory(cluster: Cluster) -> None:
     client = cluster.create_client()
     receiver = cluster.get_nodes("storage")[0]

@@ -21,11 +21,20 @@ def test_node_that_was_down_survives_a_schema_beyond_its_memory(
     client = cluster.create_client()
     client.put_schema(make_schema(0))
     limit_bytes = compute_limit_bytes(node["pid"], 20 << 20)
+    # With the small schema, the node starts and serves within that limit.
+    restart_with_limit(cluster, node["id"], limit_bytes)
+    epoch = client.put_schema(make_schema(1))
+
+    def has_applied_schema() -> bool:
+        replicas = client.get_status()["partitions"][0]["replicas"]
+        return all(replica["applied_epoch"] >= epoch for replica in replicas)
+
+    wait_until(has_applied_schema, "small schema on all nodes")
     cluster.signal_nodes([node["id"]], signal.SIGKILL)
     wait_until(lambda: f"down: {node['id']}" in str(client.get_status()["problems"]), "down node")
-    # Its replicas take about 180 MiB for this schema.
+    # Its replicas take about 440 MiB for this schema, twice the limit.
     wait_until(
-        lambda: client.send_request("PUT", "/v1/schema", make_schema(400)).status == 200, "schema"
+        lambda: client.send_request("PUT", "/v1/schema", make_schema(1000)).status == 200, "schema"
     )
     restart_with_limit(cluster, node["id"], limit_bytes)
     pid = cluster.get_node(node["id"])["pid"]
@@ -38,6 +47,5 @@ def test_node_that_was_down_survives_a_schema_beyond_its_memory(
     if not is_process_running(pid):
         log_path = cluster.directory / f"logs/{node['id']}.log"
         log = log_path.read_text()
-        assert "std::bad_alloc" in log, log[-2000:]
         log_path.unlink()  # The cluster's teardown fails on a crash report.
-        raise BugIsPresent("the node ended with std::bad_alloc")
+        raise BugIsPresent(log[-300:])
