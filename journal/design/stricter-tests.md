@@ -4,9 +4,10 @@
 | --- | --- | --- | --- |
 | R50 | Most expected failures accepted any assertion, and three any exception, so a broken set-up passed. | All use `expect_bug`, which accepts only `BugIsPresent`. `require_fix` raises it for the one condition that the bug breaks. Only the two that depend on a race are not strict. | With a client whose calls fail, nine sampled cases were expected failures before, and all fail now. |
 | R35 | ThreadSanitizer skipped the model test of the threaded replay. | It runs `ReadsEqualReferenceGraphAfterShardedReplays`. The other excluded unit tests have one thread, and the excluded cluster tests measure memory. | A planted race between the shards is reported. |
-| R36 | Two runs of a query could each read 1.5 times as much as a scan. | Only one may exceed the scan, and the three runs together may not exceed three scans. | No defect was planted. |
-| R37 | The site histories skipped without `/dev/net/tun`, also in CI. | They fail there, like the others. | No defect was planted. |
-| R51 | The test of moved Bolt connections waited for 240 s in every build. | It waits for 60 s without a sanitizer. The scorers' test still repeats a checkout that timed out, since CI runs it on a saturated machine. | No defect was planted. |
+| R36 | Two runs of a query could each read 1.5 times as much as a scan. | Only one may exceed the scan, and the three runs together may not exceed three scans. | Yes, if the first scan of a list counts an eighth more rows, which the old test passed. Only one of its 21 cases detects that, and none a thirty-second. |
+| R37 | The site histories skipped without `/dev/net/tun`, also in CI. | They fail there, like the others. | With an empty `/dev/net` and `CI=true`, both fail; the old test skipped them. |
+| R51 | The test of moved Bolt connections waited for 240 s in every build. | It waits for 60 s without a sanitizer. | Yes, if no connection moves for 90 s. The comparison with 240 s was inconclusive: that run failed in another wait, on a loaded machine. |
+| R51 | The scorers' test repeats a checkout with a failed feature, and the repetition saw the first attempt's event. | Each attempt has its own card. The repetition stays, since a feature has 200 ms and CI saturates its machine. | A scorer that reads before it writes fails. If every second checkout also has a failed feature, only the new test fails. **Those failed features alone are still not detected.** |
 
 ## Disk space
 

@@ -53,7 +53,9 @@ def test_scorer_includes_its_own_event(cluster: Cluster, program: list[str]) -> 
         urls = f"http://127.0.0.1:{unused_socket.getsockname()[1]},{cluster.get_url()}"
 
         def run_scorer(device: str) -> dict:
-            command = [*program, urls, uuid.uuid4().hex, "c", device]
+            # With a new card, a repeated checkout cannot see the event of a failed one.
+            checkout_id = uuid.uuid4().hex
+            command = [*program, urls, checkout_id, f"card-{checkout_id}", device]
             return json.loads(subprocess.run(command, cwd=EXAMPLES, stdout=subprocess.PIPE).stdout)
 
         def fetch_decision(device: str) -> str:
