@@ -14,18 +14,50 @@ The capacity is the rate at which events become visible during 20 s of saturatio
 | Checkouts of 500 events | Fail, and are not repeated | The same | The same |
 | Kafka source | The producer continues | Produced, but not visible | Backlog ÷ (full speed − rate), since queries also wait for new messages |
 
-These choices followed failed runs, and each makes the check easier to pass:
+Full speed is the measured capacity. The settings are the defaults, and the warm-up lasts 70 s, which exceeds `retention_ms`.
 
-| Choice | Reason |
-| --- | --- |
-| Full speed is 90% of the capacity | Identical runs measured 60,000 to 68,000 events/s. For Kafka, an error of a tenth prolongs the catch-up by half. |
-| A killed partition is out until a majority has replayed its WAL, and a broker until it has started | The replay took up to 4 s on one CPU. Restart time is a separate issue (R34). |
-| `retention_ms` is 5,000, and `min_epoch_interval_ms` 100 | Retained versions slowed an update fivefold within 15 s, and small epochs cost more for each event. |
-| 100,000 edges are updated in turn | With 20,000 random ones, the large epochs of saturation merged updates, and kept about a quarter of the versions for each event. That overstated the capacity. |
+## Review of the relaxations
 
-## Results
+The check's author relaxed it after failed runs. A second model compared each change with the requirement: "within 5 s after each fault, plus the time that its backlog needs at full speed", at 70% of the capacity.
 
-All runs shared the machine with a load average of 80 to 280. A separate loop of tree lookups took 760 to 1,330 ns each as that changed, so **a run on an idle machine is still owed.**
+| Relaxation | The author's reason | Verdict |
+| --- | --- | --- |
+| Full speed is 90% of the capacity | Identical runs measured 60,000 to 68,000 events/s. | **Undone.** It lengthened the time for Kafka's backlog by half. Noise calls for an idle machine. |
+| A killed partition is out until it has replayed its WAL | The replay took up to 4 s. | **Undone.** The fault ends when the nodes are started, and the replay is the product's work. This hid [CRASH-497](../bugs/CRASH-497-replay-outlasts-a-kill.md). |
+| A killed broker is out until it has started | | Kept: that time is not the product's. |
+| `min_epoch_interval_ms` is 100 | Small epochs cost more for each event. | **Undone.** The six outages that ran with the default passed. |
+| `retention_ms` is 5,000 | Retained versions slowed an update fivefold within 15 s. | **Undone.** The check was wrong to measure the capacity before it was steady, but a longer warm-up repairs that. This hid [CRASH-498](../bugs/CRASH-498-checkpoints-delay-a-catch-up.md) and most of CRASH-497. |
+| 100,000 edges are updated in turn | With 20,000 random ones, saturation merged updates and kept about a quarter of the versions for each event. | Kept, on the author's measurement: the load was not 70% of the capacity for equal work. |
+| Kafka's backlog shrinks at full speed less the rate | Bounded queries also wait for new messages. | Kept: no source can be fresh sooner. |
+
+The check also missed [CRASH-84](../bugs/CRASH-84-checkouts-refused-after-a-clock-gap.md), because a killed sequencer keeps its clock record. The new fault `reboot-sequencers` removes it.
+After 70 s, 0.3.0 then refuses checkouts with `INVALID_REQUEST`, and `a5c72eb0` is fresh in 0.5 s.
+
+## Results after the review
+
+These ran on `a5c72eb0`, at a load average of 40 to 80. **The whole matrix has not run with these limits.** Each cell has the seconds until the reads were fresh, or until the last failed one, and the limit. Bold ones failed.
+
+| Load and fault | Outage, s | Default settings | `retention_ms` 5,000 |
+| --- | --- | --- | --- |
+| Kafka, pause of a partition | 1 | 0.1 of 8.3 | 0.1 in four runs * |
+| | 7 | | 13 of 22 |
+| | 20 | **about 62 of 52** in three runs; **82**; **over 84** | 21 of 52 |
+| Checkouts, pause of a partition | 7 | **29 of 9.9** | 7.3 of 9.7 |
+| | 20 | 18.9 of 19.0; **about 22 of 19** | 17 of 19 |
+| Streams, pause of a partition | 7, 20 | –, 16 of 19 | 7.9 of 10, 15 of 19 |
+| Streams, kill of a partition | 1 | **over 38 of 5.9** | 5.7 of 6.0 * |
+| | 7 | **24 of 11** | **14 of 10** * |
+| | 20 | | 14 of 19 * |
+| Kafka, kill of a partition | 1, 7, 20 | | 5.5 of 8.1, 11 of 22, 17 of 52 * |
+| Checkouts, reboot of sequencers | 7, 70 | | 0.6 and 0.5 of 5 * |
+
+The runs with * also had `min_epoch_interval_ms` 100. With default settings, one of five controls with an outage of 0 s failed too (CRASH-498).
+
+## Results with the relaxations
+
+**On an idle machine,** with `a5c72eb0` and `TEST_JOBS=17`, 67 of the 68 outages passed. `kafka.pause-partition` failed after an outage of 1 s: it was fresh after 12.6 s, against a limit of 10.8 s ([CRASH-495](../bugs/CRASH-495-slow-catch-up-after-a-short-pause.md)).
+
+The earlier runs below shared the machine with a load average of 80 to 280. A separate loop of tree lookups took 760 to 1,330 ns each as that changed.
 
 **The whole matrix** ran on `987bdbc1` and `664c17c3`, with 20,000 random edges, a retention of 2 s, and a kill of two sequencers instead of all three.
 Each cell has the seconds until the fresh 30 s began, for outages of 1, 7, 20 and 70 s. Bold ones failed, and "–" found no fresh 30 s.
@@ -42,9 +74,9 @@ The runs with * had the stricter limit of 100% of the capacity.
 | Kill of the broker | | | 20, 44, **–**, 84 * |
 
 In the failures whose timelines were read, the cluster had all of its CPU. Most were catch-ups that ended up to 20 s late, because of the overstated capacity. The checkouts after a pause of the sequencers failed while the lookups were 18% slower than during the measurement.
-Three Kafka runs became stale again about 20 s after they had caught up, for up to 14 s and without a line in the logs. That is not explained.
+Three Kafka runs became stale again about 20 s after they had caught up, for up to 14 s and without a line in the logs. A round of checkpoints can have that effect (CRASH-498), but those runs did not record any.
 
-**With the present workload,** these 13 of the 68 outages ran on `664c17c3`, chosen mostly from those that had failed. All passed, and would have at 100% of the capacity too.
+**With 100,000 edges,** these 13 of the 68 outages ran on `664c17c3`, chosen mostly from those that had failed. All passed, and would have at 100% of the capacity too.
 
 | Load and fault | Outage, s | Fresh after, s | Limit, s | Release 0.3.0 |
 | --- | --- | --- | --- | --- |
@@ -58,5 +90,3 @@ Three Kafka runs became stale again about 20 s after they had caught up, for up 
 | Kafka, partition cut off | 20 | 50 | 83 | |
 | Kafka, pause of sequencers | 7 | 7.6 | 33 | Fails, as in CRASH-85 |
 | Kafka, kill of sequencers | 20 | 31 | 80 | |
-
-The check does not detect [CRASH-84](../bugs/CRASH-84-checkouts-refused-after-a-clock-gap.md), probably because it kills processes and reboots no machine. That bug's own tests cover it.

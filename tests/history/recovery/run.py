@@ -9,7 +9,6 @@ import time
 from pathlib import Path
 from typing import Iterator
 
-from harness.client import wait_until
 from history.credentials import SecurableCluster
 from history.disks import DISK_TYPES
 from history.faults import FaultInjector
@@ -19,19 +18,15 @@ from history.recovery.loads import LOAD_TYPES, SCHEMA, Load
 from history.run import enter_private_namespaces
 from peers.kafka.brokers import KafkaCluster
 
-FAULTS = ["none", "cut_off-partition"]
+FAULTS = ["none", "cut_off-partition", "reboot-sequencers"]
 FAULTS += [
     f"{action}-{target}"
     for action in ("pause", "kill")
     for target in ("sequencers", "partition", "broker")
 ]
 LOAD_RATIO = 0.7
-# The full speed of a catch-up, as a part of the measured capacity, which varies by a tenth.
-FULL_SPEED_RATIO = 0.9
-# These keep the cost of an event constant. It grows with the retained versions of its edge, and
-# shrinks with the size of its epoch, which otherwise differs between saturation and a stall.
-SETTINGS = {"retention_ms": 5000, "min_epoch_interval_ms": 100}
-WARM_UP_S = 12
+# Above the default retention_ms, since the cost of an update grows with its edge's versions.
+WARM_UP_S = 70
 CAPACITY_DURATION_S = 20
 
 
@@ -74,7 +69,7 @@ def hold_broker_fault(kafka: KafkaCluster, action: str) -> Iterator[None]:
 
 def select_nodes(cluster: SecurableCluster, action: str, target: str) -> list[str]:
     """A pause of the sequencers spares one follower. A partition stands for all its replicas."""
-    if (action, target) == ("kill", "sequencers"):
+    if target == "sequencers" and action != "pause":
         return [node["id"] for node in cluster.get_nodes("sequencer")]
     if target == "sequencers":
         leader_id = cluster.get_leader_id()
@@ -90,26 +85,10 @@ def start_nodes(injector: FaultInjector, node_ids: list[str], cpus: list[int]) -
             injector.start_node(node_id)
 
 
-def restart_replicas(injector: FaultInjector, node_ids: list[str], cpus: list[int]) -> None:
-    """Returns once a majority of each partition's replicas has replayed its WAL."""
-    client = injector.cluster.create_client()
-    closed_epoch = client.get_status()["closed_epoch"]
-    start_nodes(injector, node_ids, cpus)
-
-    def has_replayed(replica: dict) -> bool:
-        return replica["state"] != "down" and (replica["applied_epoch"] or 0) >= closed_epoch
-
-    def is_restarted() -> bool:
-        partitions = client.get_status()["partitions"]
-        return all(sum(map(has_replayed, entry["replicas"])) >= 2 for entry in partitions)
-
-    wait_until(is_restarted, "replay of the WAL")
-
-
 def inject_outage(
     injector: FaultInjector, load: Load, arguments: argparse.Namespace, duration_s: float
 ) -> dict:
-    """A killed replica or broker is out until it has read its own files."""
+    """The outage of a killed node ends before its start, and that of a broker after it."""
     action, _, target = arguments.fault.partition("-")
     node_ids = select_nodes(injector.cluster, action, target)
     outage = {"kind": "outage", "fault": arguments.fault, "start": time.monotonic()}
@@ -121,16 +100,17 @@ def inject_outage(
         elif action == "pause":
             stack.callback(injector.cluster.signal_nodes, node_ids, signal.SIGCONT)
             injector.cluster.signal_nodes(node_ids, signal.SIGSTOP)
-        elif action == "kill":
+        elif action in ("kill", "reboot"):
             injector.cluster.signal_nodes(node_ids, signal.SIGKILL)
+        if action == "reboot":  # A sequencer's clock record is valid only within one boot.
+            for node in injector.cluster.get_nodes("sequencer"):
+                (Path(node["data_dir"]) / "sequencer/clock").unlink()
         time.sleep(duration_s)
-        if arguments.fault == "kill-partition":
-            restart_replicas(injector, node_ids, arguments.cluster_cpus)
         backlog_events = load.fetch_pending_event_count()
     if target == "broker":
         backlog_events = load.fetch_pending_event_count()
     outage.update(backlog_events=backlog_events, end=time.monotonic())
-    if arguments.fault == "kill-sequencers":
+    if action in ("kill", "reboot"):
         start_nodes(injector, node_ids, arguments.cluster_cpus)
     return outage
 
@@ -182,7 +162,7 @@ def record_history(arguments: argparse.Namespace, directory: Path, is_isolated: 
             kafka = stack.enter_context(KafkaCluster(directory.parent / "kafka", broker_count=1))
         shape = {"partitions": 2, "storage_nodes": 3, "gateways": 2}
         with pin_thread(arguments.cluster_cpus):
-            cluster = SecurableCluster(directory.parent / "cluster", SETTINGS, **shape)
+            cluster = SecurableCluster(directory.parent / "cluster", {}, **shape)
             stack.enter_context(cluster).wait_until_healthy()
             cluster.stop_nodes()
             disk_type = DISK_TYPES["tmpfs"] if is_isolated else None
@@ -202,7 +182,7 @@ def record_history(arguments: argparse.Namespace, directory: Path, is_isolated: 
             wait_for_catch_up(load, event_rate)
             outage = inject_outage(injector, load, arguments, duration_s)
             outage["event_rate"] = event_rate
-            outage["drain_rate"] = load.compute_drain_rate(FULL_SPEED_RATIO * capacity, event_rate)
+            outage["drain_rate"] = load.compute_drain_rate(capacity, event_rate)
             wait_for_fresh_interval(load, outage["end"], checker.compute_limit_s(outage))
             recorder.write_record({**outage, "observation_end": time.monotonic()})
 
