@@ -20,6 +20,8 @@ Edges that 0.3.0 stored must keep their ids, so the hash could not simply change
 Skipping a recorded file would suit a growing directory, but would silently drop a corrected option's effect on its other columns. So the command is refused.
 A file is its decompressed bytes, not its ids and amounts, since two days may have the same ones. The `COLUMN=VALUE` directories of its path count too. So does a recorded file that is a [prefix](../bugs/R13-key-of-two-shards.md#files-that-add-to-a-sum-again) of the new one.
 
+A run's name has a hash of its summed files, so that [equal events of two days](../bugs/LOSS-460-equal-rows-of-two-days.md) are two runs.
+
 ## Where the records are
 
 They are names of streams, as the runs are: the role `ingest` can read and write them, a backup keeps them, and no server changed. Streams never expire, so a name holds up to 24 hashes.

@@ -11,6 +11,7 @@
 #include "tools/export/export_manifest.h"
 #include "tools/import/bulk_import.h"
 #include "tools/import/prefix_check.h"
+#include "tools/import/repeated_file_check.h"
 #include "tools/import/validated_import.h"
 #include "tools/progress_bar.h"
 
@@ -26,6 +27,7 @@ struct ImportOptions {
   bool is_forced = false;
   bool has_new_rows = false;
   bool has_new_ids = false;
+  bool allows_equal_files = false;
   bool is_dry_run = false;
   bool is_abort = false;
   bool is_online = false;
@@ -154,7 +156,7 @@ std::optional<ImportResult> import_through_log(const ImportOptions& options,
   if (!options.is_forced) streams.refuse_live_streams();
   if (import.get_files().has_derived_ids() && !options.has_new_rows)
     streams.refuse_earlier_releases();
-  const ImportRecords records(streams, options.has_new_ids);
+  ImportRecords records(streams, options.has_new_ids);
   EdgeProbe edges(options.client, options.retry_seconds * 1s);
   import.match_earlier_ids(streams, records, edges, options.has_new_ids);
   const ImportFiles& files = import.get_files();
@@ -175,7 +177,7 @@ std::optional<ImportResult> import_through_log(const ImportOptions& options,
   const bool is_loaded_by_shard = is_shard_record(choice.stream);
   const std::uint64_t accepted_seq =
       is_loaded_by_shard ? identity.row_count : streams.get_accepted_seq(choice.stream);
-  if (identity.summed_property && accepted_seq >= identity.row_count && !options.run) {
+  if (identity.summed_property && accepted_seq >= identity.row_count) {
     fmt::print(
         stderr,
         "note: these files are already imported; pass --run {} to add them to the sum {} again\n",
@@ -220,6 +222,7 @@ void import_files(const ImportOptions& options) {
     throw_error(ErrorCode::kDataLoss, "the files of {} have {} rows, but its manifest lists {}",
                 options.export_directory, row_count, input.manifest->count_rows());
   }
+  if (!options.allows_equal_files) refuse_repeated_summed_files(import.get_files());
   if (adopts_schema && !options.is_dry_run) {
     get_or_throw(send_command(client, {"PUT", "/v1/schema", input.manifest->schema_json},
                               retry_duration, schema_epoch));
@@ -268,6 +271,8 @@ void add_import_command(CLI::App& app) {
                    "With --id-from: the graph has none of these rows under row numbers");
   command.add_flag("--new-ids", options.has_new_ids,
                    "The graph has none of these rows under other ids");
+  command.add_flag("--allow-equal-files", options.allows_equal_files,
+                   "Equal files of this command are different rows of a sum");
   add_thread_option(command, options.thread_count, "Blocks in flight");
   add_priority_option(command, options.priority);
   add_retry_option(command, options.retry_seconds);

@@ -14,6 +14,7 @@ from cluster.imports.test_import_records import (
 )
 from harness.client import Client
 from harness.cluster import Cluster, run_command
+from harness.events import upsert_node
 from harness.import_tokens import ADMIN_TOKEN, start_cluster_with_tokens
 from harness.markers import expect_bug, require_fix
 
@@ -45,6 +46,18 @@ def test_overlapping_file_adds_only_its_new_rows(cluster: Cluster, tmp_path: Pat
     for text in ["id,total\na,1\nb,2\n", "id,total\nb,2\nc,3\n"]:
         import_text(cluster, tmp_path / "a.csv", text)
     require_fix(cluster.create_client().fetch_rows("MATCH (a:A {id: 'b'}) RETURN a.total") == [[2]])
+
+
+@expect_bug("LOSS-460")
+def test_equal_rows_of_another_day_add_after_release_030(cluster: Cluster, tmp_path: Path) -> None:
+    client = cluster.create_client()
+    # The stream is the one that 0.3.0 made of the same row in the directory dt=1.
+    client.append_events([upsert_node(("A", "a"), total=1)], "import-45cb1a0b582f8d9d-run1-v2")
+    path = tmp_path / "dt=2/a.csv"
+    path.parent.mkdir()
+    path.write_text("id,total\na,1\n")
+    run_import(cluster, "--nodes", f"A={path}", "--run", 1)
+    require_fix(client.fetch_rows("MATCH (a:A) RETURN a.total") == [[2]])
 
 
 def make_keyed_schema(**properties: str) -> dict:

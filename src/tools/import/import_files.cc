@@ -25,6 +25,11 @@ namespace {
 
 std::uint64_t hash_bytes(std::string_view bytes) { return XXH3_64bits(bytes.data(), bytes.size()); }
 
+// In a block of Parquet, which has no lines, that is an arbitrary prefix.
+std::uint64_t hash_first_line(std::string_view bytes) {
+  return hash_bytes(bytes.substr(0, bytes.find_first_of("\r\n")));
+}
+
 // The last matching option counts.
 std::string select_encoding(const CsvOptions& options, const ImportSource& part) {
   std::string encoding = options.encoding;
@@ -175,6 +180,7 @@ void ImportFiles::validate_rows() {
                                                                   &summary.observations);
     edge_hashes.add_hashes(hashes);
     summary.text_hash = hash_bytes(task.block.bytes);
+    summary.first_line_hash = hash_first_line(task.block.bytes);
     summary.event_hash = hash_bytes(events);
     progress.add_progress(task.stored_bytes, summary.row_count);
     const std::lock_guard lock(mutex);
@@ -281,6 +287,12 @@ std::string ImportFiles::compute_fingerprint() const {
   return format_checksum(checksum.get_value());
 }
 
+ImportFiles::EventHashes ImportFiles::list_event_hashes() const {
+  EventHashes hashes(mappings_.size());
+  for (const BlockSummary& block : blocks_) hashes[block.file_index].push_back(block.event_hash);
+  return hashes;
+}
+
 std::vector<FileSummary> ImportFiles::summarize_files() const {
   std::vector<FileSummary> files;
   FileChecksum prefix_checksum;
@@ -294,6 +306,7 @@ std::vector<FileSummary> ImportFiles::summarize_files() const {
     FileChecksum checksum;
     for (; block != blocks_.end() && block->file_index == file_index; ++block) {
       const CsvBlockObservations& observed = block->observations;
+      if (file.row_count == 0) file.first_line_hash = block->first_line_hash;
       file.row_count += block->row_count;
       file.id_checksum += block->id_checksum;
       file.has_changed_value |= observed.has_changed_value;

@@ -39,6 +39,7 @@ struct FileSummary {
   // Those of an import of only this file, and of one that ends with it.
   std::string fingerprint;
   std::string prefix_fingerprint;
+  std::uint64_t first_line_hash = 0;  // Of its first block's bytes before a line break.
 };
 
 class ImportFiles {
@@ -63,6 +64,9 @@ class ImportFiles {
   std::uint64_t get_row_count() const { return row_count_; }
   // Equal for two imports exactly if they produce the same events from the same blocks.
   std::string compute_fingerprint() const;
+  // For each file, what its blocks contribute to the fingerprint.
+  using EventHashes = std::vector<std::vector<std::uint64_t>>;
+  EventHashes list_event_hashes() const;
   // Of those with a row.
   std::vector<FileSummary> summarize_files() const;
   // Calls `consumer` concurrently for each block with an event at or after `first_seq`. Calls
@@ -83,6 +87,7 @@ class ImportFiles {
     std::size_t file_index = 0;
     std::uint64_t row_count = 0;
     std::uint64_t text_hash = 0;
+    std::uint64_t first_line_hash = 0;
     std::uint64_t event_hash = 0;
     std::uint64_t first_seq = 0;
     std::uint64_t id_checksum = 0;

@@ -19,6 +19,8 @@ namespace {
 constexpr ErrorCode kInvalid = ErrorCode::kInvalidRequest;
 // A stream's name has at most 512 bytes. The number is even, because `ids` holds pairs.
 constexpr std::size_t kMaxHashesPerRecord = 24;
+// Limits the memory of a KeyLayout, since any writer can name a stream like a record.
+constexpr std::size_t kMaxKeyColumnCount = 4096;
 
 struct Record {
   std::uint64_t subject = 0;
@@ -92,43 +94,91 @@ std::string format_dropped_record(std::string_view edge_type, std::string_view p
   return format_record({hash_text(normalize_name(property_name), hash_text(edge_type)), "dropped"});
 }
 
+std::uint64_t hash_edge_set(const FileSummary& file) {
+  return hash_text(format_edge_set_name(file.header->get_source()));
+}
+
+void add_layout_records(const FileSummary& file, std::set<std::string>& names) {
+  FileChecksum checksum;
+  for (const KeyColumn& column : file.key_columns) {
+    checksum.add_word(column.source_hash);
+    checksum.add_word(column.property_hash);
+  }
+  for (std::size_t index = 0; index < file.key_columns.size(); ++index) {
+    const KeyColumn& column = file.key_columns[index];
+    names.insert(format_record({hash_edge_set(file),
+                                "layout",
+                                {checksum.get_value(), file.key_columns.size(), index,
+                                 column.source_hash, column.name_hash, column.property_hash}}));
+  }
+}
+
+std::string format_partitions(const ImportSource& source) {
+  const std::filesystem::path path =
+      is_s3_location(source.path) ? std::filesystem::path(source.path)
+                                  : std::filesystem::absolute(source.path).lexically_normal();
+  std::string partitions;
+  for (const std::filesystem::path& part : path.parent_path()) {
+    if (part.string().find('=') != std::string::npos) partitions += '/' + part.string();
+  }
+  return partitions;
+}
+
+RunOrigin compute_run_origin(const std::vector<RecordedFile>& files) {
+  RunOrigin origin;
+  for (const RecordedFile& file : files) {
+    if (file.sum_hashes.empty()) continue;
+    origin.files_hash = hash_text(format_checksum(file.hash), origin.files_hash);
+    const std::string partitions = format_partitions(file.summary.header->get_source());
+    if (!partitions.empty()) origin.partitions_hash = hash_text(partitions, origin.partitions_hash);
+  }
+  return origin;
+}
+
+// Whether the file has a column that its events do not depend on.
+bool has_unused_column(const FileSummary& file) {
+  const std::span<const CsvColumn> columns = file.header->get_stored_columns();
+  for (std::size_t index = 0; index < columns.size(); ++index) {
+    if (columns[index].is_skipped && !columns[index].has_source_name &&
+        std::ranges::count(file.key_columns, index, &KeyColumn::column_index) == 0) {
+      return true;
+    }
+  }
+  return false;
+}
+
+}  // namespace
+
 // Equal bytes in two partitions are different rows, whichever directory a command names.
 // So are those that take their ids or endpoints from other columns.
 std::string format_target(const FileSummary& file) {
   const ImportSource& source = file.header->get_source();
-  std::string target = fmt::format("{}:{}:{}", source.name, source.from_label, source.to_label);
+  std::string target = format_edge_set_name(source);
   for (const IdColumn& column : file.id_columns) {
     const std::size_t index = column.column_index.value_or(0);
     target += ':' + (index < file.header->get_stored_columns().size()
                          ? std::to_string(index)
                          : file.header->get_columns()[index].header);
   }
-  const std::filesystem::path path =
-      is_s3_location(source.path) ? std::filesystem::path(source.path)
-                                  : std::filesystem::absolute(source.path).lexically_normal();
-  for (const std::filesystem::path& part : path.parent_path()) {
-    if (part.string().find('=') != std::string::npos) target += '/' + part.string();
-  }
-  return target;
+  return target + format_partitions(source);
 }
 
-}  // namespace
-
-std::vector<RecordedFile> ImportRecords::identify_files(const ImportFiles& files) const {
-  std::vector<RecordedFile> result;
-  for (FileSummary& summary : files.summarize_files()) result.push_back({std::move(summary)});
+void compute_file_hashes(std::vector<RecordedFile>& files,
+                         const std::set<std::uint64_t>& prefix_sizes, std::size_t thread_count) {
   std::atomic<std::size_t> next_index = 0;
-  run_parallel_steps(files.get_thread_count(), [&](std::size_t /*thread_index*/) {
+  run_parallel_steps(thread_count, [&](std::size_t /*thread_index*/) {
     const std::size_t index = next_index++;
-    if (index >= result.size()) return false;
-    RecordedFile& file = result[index];
+    if (index >= files.size()) return false;
+    RecordedFile& file = files[index];
     const FileSummary& summary = file.summary;
     if (!summary.header->has_derived_ids() && summary.summed_properties.empty()) return true;
     const std::string target = format_target(summary);
     const ContentChecksums contents =
-        compute_content_checksums(summary.header->get_source().path, summed_file_sizes_);
+        compute_content_checksums(summary.header->get_source().path, prefix_sizes);
     file.hash = hash_text(target, contents.checksum);
     file.byte_count = contents.byte_count;
+    file.sum_hashes.clear();
+    file.prefix_sum_hashes.clear();
     for (const std::string& name : summary.summed_properties) {
       file.sum_hashes.push_back(hash_text(name, file.hash));
       for (const std::uint64_t checksum : contents.prefix_checksums)
@@ -136,6 +186,12 @@ std::vector<RecordedFile> ImportRecords::identify_files(const ImportFiles& files
     }
     return true;
   });
+}
+
+std::vector<RecordedFile> ImportRecords::identify_files(const ImportFiles& files) const {
+  std::vector<RecordedFile> result;
+  for (FileSummary& summary : files.summarize_files()) result.push_back({std::move(summary)});
+  compute_file_hashes(result, summed_file_sizes_, files.get_thread_count());
   return result;
 }
 
@@ -148,7 +204,8 @@ std::set<std::string> select_exported_records(const std::vector<std::string>& st
   for (const std::string& name : stream_names) {
     Record record = parse_record(name);
     if (record.kind == "key" || record.kind == "ids" || record.kind == "format" ||
-        record.kind == "size" || record.kind == "dropped" || record.kind == "assumed")
+        record.kind == "size" || record.kind == "dropped" || record.kind == "assumed" ||
+        record.kind == "layout")
       records.insert(name);
     if (lacks_records(name, streams)) records.insert(format_record({0, "legacy"}));
     if (is_sum_of_a_run(record, names)) {
@@ -194,6 +251,10 @@ void ImportRecords::add_record(const std::string& name,
     key.types.insert(static_cast<ScalarType>(fields[1]));
     key.spellings.add_spellings(
         {static_cast<std::uint8_t>(fields[2]), static_cast<std::uint8_t>(fields[3])});
+  } else if (kind == "layout" && fields.size() == 6 && fields[1] <= kMaxKeyColumnCount) {
+    // An entry that a killed command has not written matches no column.
+    KeyLayout& layout = layouts_[subject].try_emplace(fields[0], fields[1]).first->second;
+    if (fields[2] < layout.size()) layout[fields[2]] = {fields[3], fields[4], fields[5]};
   } else if (kind == "ids") {
     id_generation_ = std::max(id_generation_, subject);
     for (std::size_t index = 0; index + 1 < fields.size(); index += 2) {
@@ -235,8 +296,8 @@ std::set<std::string> ImportRecords::format_assumed_records(const KeyColumn& col
 }
 
 bool ImportRecords::has_assumed_record(const KeyColumn& column) const {
-  return std::ranges::any_of(format_assumed_records(column), [&](const std::string& name) {
-    return streams_.get_accepted_seq(name) > 0;
+  return std::ranges::any_of(list_name_hashes(column), [&](std::uint64_t hash) {
+    return streams_.get_accepted_seq(format_record({hash, "assumed"})) > 0;
   });
 }
 
@@ -245,8 +306,41 @@ std::uint8_t ImportRecords::get_id_formats(const IdColumn& column) const {
   return stored != formats_.end() ? stored->second.formats : 0;
 }
 
+std::map<std::string, std::vector<std::size_t>> ImportRecords::match_key_layouts(
+    const std::vector<FileSummary>& files) {
+  std::map<std::string, std::vector<std::size_t>> orders;
+  for (const FileSummary& file : files) {
+    const KeyLayout* layout = nullptr;
+    std::vector<std::size_t> indexes;
+    // If earlier imports had several orders, the file keeps its own.
+    for (const auto& [hash, candidate] : layouts_[hash_edge_set(file)]) {
+      std::vector<std::size_t> matches = match_key_layout(candidate, file.key_columns);
+      if (matches.empty() || (layout != nullptr && std::ranges::is_sorted(indexes))) continue;
+      layout = &candidate;
+      indexes = std::move(matches);
+    }
+    if (layout == nullptr) continue;
+    std::vector<std::size_t> order;
+    for (std::size_t position = 0; position < indexes.size(); ++position) {
+      const KeyColumn& column = file.key_columns[indexes[position]];
+      order.push_back(column.column_index);
+      if (!has_key_record(column)) former_names_[column.name_hash] = (*layout)[position].name_hash;
+    }
+    if (!std::ranges::is_sorted(indexes))
+      orders[format_key_order_name(file.header->get_source())] = std::move(order);
+  }
+  return orders;
+}
+
+std::vector<std::uint64_t> ImportRecords::list_name_hashes(const KeyColumn& column) const {
+  std::vector<std::uint64_t> hashes{column.name_hash, column.property_hash};
+  if (const auto former = former_names_.find(column.name_hash); former != former_names_.end())
+    hashes.push_back(former->second);
+  return hashes;
+}
+
 const ImportRecords::KeyRecord* ImportRecords::find_key_record(const KeyColumn& column) const {
-  for (const std::uint64_t hash : {column.name_hash, column.property_hash}) {
+  for (const std::uint64_t hash : list_name_hashes(column)) {
     if (const auto key = keys_.find(hash); key != keys_.end()) return &key->second;
   }
   return nullptr;
@@ -313,8 +407,11 @@ std::set<std::string> ImportRecords::check_id_formats(const std::vector<Recorded
 std::set<std::string> ImportRecords::check_key_columns(const std::vector<RecordedFile>& files,
                                                        bool accepts_conflicts) const {
   std::map<std::uint64_t, KeyRecord> keys;
+  std::set<std::string> names;
   for (const RecordedFile& file : files) {
+    add_layout_records(file.summary, names);
     for (const KeyColumn& column : file.summary.key_columns) {
+      if (has_assumed_record(column)) names.merge(format_assumed_records(column));
       const KeyRecord* stored = find_key_record(column);
       KeyRecord initial = stored != nullptr ? *stored : KeyRecord();
       if (has_new_ids_) initial = {initial.generation + 1};
@@ -336,7 +433,6 @@ std::set<std::string> ImportRecords::check_key_columns(const std::vector<Recorde
                       describe_spelling(conflicts)));
     }
   }
-  std::set<std::string> names;
   for (const auto& [name_hash, key] : keys) {
     for (const ScalarType type : key.types) {
       names.insert(
@@ -409,36 +505,95 @@ std::vector<ImportRecords::SumRecord> ImportRecords::list_loads(
   return loads;
 }
 
-ImportRecords::Load ImportRecords::choose_load(const ImportIdentity& import,
+ImportRecords::RunsByFiles ImportRecords::classify_runs(
+    const ImportIdentity& import, const std::vector<RecordedFile>& files) const {
+  RunsByFiles result{streams_.get_accepted_seqs()};
+  const std::vector<std::string> runs = streams_.list_run_streams(import.fingerprint);
+  std::map<std::string, std::uint64_t> numbers;  // Of each run's load, if it is recorded.
+  for (const std::string& stream : runs) numbers[stream] = 1;
+  // By RunOrigin::files_hash, because only the last of several runs of 0.3.0 gets records.
+  std::map<std::uint64_t, std::set<std::uint64_t>> loaded_hashes;
+  for (const auto& [hash, load] : sums_) {
+    const auto number = numbers.find(load.stream);
+    if (number == numbers.end()) continue;
+    number->second = load.number;
+    loaded_hashes[parse_run_origin(load.stream).files_hash].insert(hash);
+  }
+  for (const std::string& stream : runs) {
+    const RunOrigin origin = parse_run_origin(stream);
+    const auto loaded = loaded_hashes.find(origin.files_hash);
+    if (loaded == loaded_hashes.end() || lacks_records(stream, streams_)) continue;
+    const bool has_same_partitions = origin.partitions_hash == import.origin.partitions_hash;
+    // A file without an unused column has no value that the run lacks, so it is a repeat.
+    const auto other_file = std::ranges::find_if(files, [&](const RecordedFile& file) {
+      return !std::ranges::all_of(file.sum_hashes, [&](std::uint64_t hash) {
+        return loaded->second.contains(hash);
+      }) && (!has_same_partitions || has_unused_column(file.summary));
+    });
+    if (other_file == files.end()) continue;
+    result.own_streams.erase(stream);
+    if (has_same_partitions || origin.partitions_hash == 0 || import.origin.partitions_hash == 0)
+      result.ambiguous_loads.push_back({stream, numbers.at(stream), &other_file->summary});
+  }
+  return result;
+}
+
+ImportRecords::Load ImportRecords::choose_load(ImportIdentity import,
                                                const std::vector<RecordedFile>& files,
                                                std::optional<std::size_t> requested_run) const {
-  const std::vector<std::string> own_streams = streams_.list_run_streams(import.fingerprint);
-  const std::vector<SumRecord> loads = list_loads(files);
+  if (!import.summed_property) {
+    const ImportStreams::Choice choice = streams_.choose_run(import, requested_run);
+    return {choice.stream, choice.run, choice.run + 1};
+  }
+  import.origin = compute_run_origin(files);
+  const RunsByFiles runs = classify_runs(import, files);
+  const ImportStreams streams(runs.own_streams);
+  const std::vector<std::string> own_streams = streams.list_run_streams(import.fingerprint);
+  std::vector<SumRecord> loads = list_loads(files);
+  loads.insert(loads.end(), runs.ambiguous_loads.begin(), runs.ambiguous_loads.end());
   const auto other_load = std::ranges::find_if(loads, [&](const SumRecord& load) {
     return std::ranges::count(own_streams, load.stream) == 0;
   });
   if (other_load == loads.end()) {
-    if (import.summed_property && own_streams.empty() && !requested_run && unrecorded_run_) {
+    if (own_streams.empty() && !requested_run && unrecorded_run_) {
       throw_error(kInvalid,
                   "the files add to the sum {}, and the stream {} does not record whether it has "
                   "loaded any of them; pass --run 1 if it has not",
                   quote_text(*import.summed_property), quote_text(*unrecorded_run_));
     }
-    const ImportStreams::Choice choice = streams_.choose_run(import, requested_run);
+    const ImportStreams::Choice choice = streams.choose_run(import, requested_run);
     return {choice.stream, choice.run, choice.run + 1};
   }
   const std::uint64_t next_number = std::ranges::max(loads, {}, &SumRecord::number).number + 1;
   if (requested_run == next_number)
-    return {streams_.choose_run(import, own_streams.size() + 1).stream, next_number,
+    return {streams.choose_run(import, own_streams.size() + 1).stream, next_number,
             next_number + 1};
   if (!requested_run && !own_streams.empty()) {
-    const ImportStreams::Choice choice = streams_.choose_run(import, std::nullopt);
+    const ImportStreams::Choice choice = streams.choose_run(import, std::nullopt);
     const auto load = std::ranges::find(loads, choice.stream, &SumRecord::stream);
     return {choice.stream, load != loads.end() ? load->number : choice.run, next_number};
   }
   for (const SumRecord& load : loads) {
     if (requested_run == load.number && std::ranges::count(own_streams, load.stream) > 0)
       return {load.stream, load.number, next_number};
+  }
+  if (std::ranges::count(runs.ambiguous_loads, other_load->stream, &SumRecord::stream) > 0) {
+    // The number of a complete run is refused, because --run 1 also states that files are new.
+    std::string remedy = "they are loaded, so leave them out";
+    for (const SumRecord& load : runs.ambiguous_loads) {
+      if (is_shard_record(load.stream) ||
+          streams_.get_accepted_seq(load.stream) >= import.row_count)
+        continue;
+      if (requested_run == load.number) return {load.stream, load.number, next_number};
+      remedy = fmt::format("pass --run {} to complete their interrupted import", load.number);
+    }
+    other_load->file->header->throw_at(
+        0, std::nullopt,
+        fmt::format("an import (stream {}) has added equal rows to the sum {} from a file with "
+                    "other bytes or in another directory. If these are the same rows, {}; if they "
+                    "are new rows, pass --run {}",
+                    quote_text(other_load->stream),
+                    quote_text(other_load->file->summed_properties.front()), remedy, next_number));
   }
   other_load->file->header->throw_at(
       0, std::nullopt,

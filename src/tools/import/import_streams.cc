@@ -15,6 +15,8 @@ constexpr std::string_view kStreamSuffix = "-v3";
 constexpr std::string_view kLegacyStreamSuffix = "-v2";
 constexpr std::string_view kShardedLoadInfix = "-shards-run1";
 constexpr std::string_view kShardInfix = "-shard";
+constexpr std::string_view kFilesInfix = "-f";
+constexpr std::string_view kPartitionsInfix = "-p";
 // `backup recover` adds such a stream in place of those whose names are lost.
 constexpr std::string_view kRecoveredStreamPrefix = "recovered-epoch-";
 
@@ -68,11 +70,29 @@ std::string format_change_suffix(std::uint64_t change_count) {
   return change_count == 0 ? "" : fmt::format("-c{}", change_count);
 }
 
+std::string format_hash_suffix(std::string_view infix, std::uint64_t hash) {
+  return hash == 0 ? "" : fmt::format("{}{:x}", infix, hash);
+}
+
+std::uint64_t parse_hash_suffix(std::string_view suffix, std::string_view infix) {
+  std::uint64_t hash = 0;
+  if (const std::size_t offset = suffix.find(infix); offset != std::string_view::npos)
+    std::from_chars(suffix.begin() + offset + infix.size(), suffix.end(), hash, 16);
+  return hash;
+}
+
 }  // namespace
 
+RunOrigin parse_run_origin(const std::string& stream) {
+  const std::string suffix = find_import_suffix(stream).value_or("");
+  return {parse_hash_suffix(suffix, kFilesInfix), parse_hash_suffix(suffix, kPartitionsInfix)};
+}
+
 std::string ImportIdentity::format_run_stream(std::uint64_t number) const {
-  return fmt::format("{}{}-run{}{}{}", kStreamPrefix, fingerprint, number, kStreamSuffix,
-                     format_change_suffix(destructive_change_count));
+  return fmt::format("{}{}-run{}{}{}{}{}", kStreamPrefix, fingerprint, number, kStreamSuffix,
+                     format_change_suffix(destructive_change_count),
+                     format_hash_suffix(kFilesInfix, origin.files_hash),
+                     format_hash_suffix(kPartitionsInfix, origin.partitions_hash));
 }
 
 std::string ImportIdentity::format_bulk_load_stream() const {
@@ -105,9 +125,9 @@ bool may_be_legacy_import(const std::string& name) {
 
 bool has_change_count(const std::string& name, std::uint64_t destructive_change_count) {
   const std::string suffix = find_import_suffix(name).value_or("");
-  return has_known_suffix(suffix) &&
-         suffix.substr(0, suffix.find(kShardInfix)).substr(kStreamSuffix.size()) ==
-             format_change_suffix(destructive_change_count);
+  const std::size_t count_end = std::min(suffix.find(kShardInfix), suffix.find(kFilesInfix));
+  return has_known_suffix(suffix) && suffix.substr(0, count_end).substr(kStreamSuffix.size()) ==
+                                         format_change_suffix(destructive_change_count);
 }
 
 ImportStreams fetch_import_streams(ApiClient& client, Duration retry_duration) {

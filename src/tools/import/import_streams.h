@@ -4,7 +4,7 @@
 // from run to run, and is at most 1 plus the number of events that all other streams had at its
 // start. C is the schema's destructive_change_count, unless that is 0. A run ends in -v2 instead if
 // its records do not precede it: a bulk load, or any run of release 0.3.0. Earlier releases wrote
-// other suffixes.
+// other suffixes. A -v3 run that adds to a sum also ends in its RunOrigin: -fFILES[-pPARTITIONS].
 // Shards load as one stream, import-COUNT-shards-run1[-cC]. Its commit records the files of
 // shard I as a complete run: import-FINGERPRINT-run1-v2[-cC]-shardI gets the position 1.
 // The streams import-HASH-0-v3-record-TEXT hold what import_records.h describes.
@@ -20,6 +20,14 @@
 
 namespace epochgraph {
 
+// Distinguishes the runs of different summed files with equal events. 0 stands for none or unknown.
+struct RunOrigin {
+  std::uint64_t files_hash = 0;
+  std::uint64_t partitions_hash = 0;  // Of the files' COLUMN=VALUE directories.
+};
+
+RunOrigin parse_run_origin(const std::string& stream);
+
 struct ImportIdentity {
   std::string fingerprint;
   std::uint64_t row_count = 0;
@@ -27,6 +35,7 @@ struct ImportIdentity {
   std::uint64_t destructive_change_count = 0;
   // The name of a property with the rule `sum` that a column adds to, if there is one.
   std::optional<std::string> summed_property;
+  RunOrigin origin;
 
   std::string format_run_stream(std::uint64_t number) const;
   std::string format_bulk_load_stream() const;

@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "base/text.h"
+#include "tools/import/earlier_readings.h"
 #include "tools/import/key_type_lookup.h"
 
 namespace epochgraph {
@@ -112,9 +113,10 @@ void ValidatedImport::match_legacy_run(const ImportStreams& streams) {
     reading_ = std::move(legacy);
 }
 
-void ValidatedImport::match_earlier_ids(const ImportStreams& streams, const ImportRecords& records,
+void ValidatedImport::match_earlier_ids(const ImportStreams& streams, ImportRecords& records,
                                         EdgeProbe& edges, bool has_new_ids) {
   CsvOptions options = reading_->options;
+  options.key_orders = records.match_key_layouts(get_files().summarize_files());
   options.key_types = records.resolve_key_types(get_files().summarize_files());
   if (records.get_unrecorded_run() && records.lacks_key_record(get_files().summarize_files()) &&
       !recover_key_types(streams, options)) {
@@ -122,13 +124,17 @@ void ValidatedImport::match_earlier_ids(const ImportStreams& streams, const Impo
   }
   if (!options.key_types.empty()) {
     const Status status = catch_error(
-        [&] { reading_ = std::make_unique<Reading>(*this, reading_->schema, std::move(options)); });
+        [&] { reading_ = std::make_unique<Reading>(*this, reading_->schema, options); });
     if (!status && (!has_new_ids || status.get_error().code != ErrorCode::kInvalidRequest)) {
       throw_error(status.get_error().code,
                   "{}\nA column of --id-from is read with the type that it had in earlier imports. "
                   "To replace that type for all later files, pass --new-ids.",
                   status.get_error().message);
     }
+  }
+  if (reading_->options.key_orders != options.key_orders) {
+    options.key_types.clear();  // It is empty, or the files are invalid with it.
+    reading_ = std::make_unique<Reading>(*this, reading_->schema, std::move(options));
   }
   // The corrected values would be another run, which adds to the sum again.
   if (get_files().find_summed_property()) {
@@ -168,12 +174,18 @@ void ValidatedImport::refuse_id_format(IdFormat format, std::string_view message
   }
 }
 
-std::unique_ptr<ValidatedImport::Reading> ValidatedImport::find_loaded_reading(
-    const ImportStreams& streams, Schema schema, CsvOptions options) const {
+std::unique_ptr<ValidatedImport::Reading> ValidatedImport::read_valid_files(
+    Schema schema, CsvOptions options) const {
   std::unique_ptr<Reading> reading;
   const Status status = catch_error(
       [&] { reading = std::make_unique<Reading>(*this, std::move(schema), std::move(options)); });
   if (!status && status.get_error().code != ErrorCode::kInvalidRequest) get_or_throw(status);
+  return reading;
+}
+
+std::unique_ptr<ValidatedImport::Reading> ValidatedImport::find_loaded_reading(
+    const ImportStreams& streams, Schema schema, CsvOptions options) const {
+  std::unique_ptr<Reading> reading = read_valid_files(std::move(schema), std::move(options));
   return reading && has_run(streams, reading->files) ? std::move(reading) : nullptr;
 }
 
@@ -182,17 +194,18 @@ bool ValidatedImport::recover_key_types(const ImportStreams& streams, CsvOptions
   CsvOptions legacy_options = options;
   legacy_options.has_legacy_values = true;
   std::set<std::string> edge_types;
+  EarlierReadings readings;
   const std::vector<FileSummary> files = get_files().summarize_files();
   for (const FileSummary& file : files) {
     if (file.key_columns.empty() || !edge_types.insert(file.header->get_source().name).second)
       continue;
     for (Schema& schema : list_earlier_schemas(reading_->schema, file)) {
-      const auto earlier = find_loaded_reading(streams, std::move(schema), legacy_options);
+      const auto earlier = read_valid_files(std::move(schema), legacy_options);
       if (!earlier) continue;
-      for (const FileSummary& earlier_file : earlier->files.summarize_files()) {
-        for (const KeyColumn& column : earlier_file.key_columns)
-          options.key_types[column.name_hash] = column.type;
-      }
+      readings.add_reading(file.header->get_source().name, earlier->files);
+      const auto key_types = readings.find_loaded_key_types(streams);
+      if (!key_types) continue;
+      for (const auto& [name_hash, type] : *key_types) options.key_types[name_hash] = type;
       options.has_legacy_ids = true;
       return true;
     }

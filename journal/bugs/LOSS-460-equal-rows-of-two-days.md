@@ -1,0 +1,24 @@
+# LOSS-460: a new summed file was skipped if its events equalled an earlier import's
+
+**Found by** a model tester of `import`. Release 0.3.0 has it too.
+
+**Symptom.** `dt=2027-01-06` and `dt=2027-01-07` had the same row, or two files differed only in a skipped column. The second command added nothing, and exited 0.
+
+**Cause.** A run was found by the fingerprint of its events alone, although its records named other files.
+
+**Fix.** A command continues only the runs that have recorded its summed files. The name of a summed run ends in a hash of those files and one of their `COLUMN=VALUE` directories,
+so concurrent commands for two days also get two streams. Other directories are new rows. Other bytes with a skipped column are either new rows or a new export of the same ones, and are refused with both remedies.
+A file without a skipped column has no value that the run lacks, and remains a repeat, as equal bytes are. The note about a complete run now also appears with `--run`.
+
+**Rejected.**
+
+- The next free run number: two concurrent commands would choose the same one, and so would a command after another was killed between its records and its rows.
+- `--run 1` as the statement that the rows are the same: on a graph of 0.3.0 it states that they are new. It is accepted only to complete an interrupted run.
+- Refusing all other bytes: a retry that writes its Parquet file again would fail.
+
+**Cost.** A retry that exports the same rows with other values in a skipped column is refused. One that moves them to another `COLUMN=VALUE` directory adds again.
+
+**Open.** A run of 0.3.0 has only its fingerprint, so the cluster is the same whichever of two such files it loaded, and its repeat must keep working. The first command with those events counts as that repeat.
+A repeated shard is still compared by its events; it has no `--run` with which to answer a refusal.
+
+**Tests.** The first three in `tests/cluster/imports/test_import_identity.py`; the expected failure is in `tests/known_bugs/test_import_inputs.py`.
