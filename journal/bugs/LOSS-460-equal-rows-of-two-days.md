@@ -19,6 +19,6 @@ A file without a skipped column has no value that the run lacks, and remains a r
 **Cost.** A retry that exports the same rows with other values in a skipped column is refused. One that moves them to another `COLUMN=VALUE` directory adds again.
 
 **Open.** A run of 0.3.0 has only its fingerprint, so the cluster is the same whichever of two such files it loaded, and its repeat must keep working. The first command with those events counts as that repeat.
-A repeated shard is still compared by its events; it has no `--run` with which to answer a refusal.
+So it is for a run from before the property had the rule `sum`. A repeated shard is still compared by its events; it has no `--run` with which to answer a refusal.
 
 **Tests.** The first three in `tests/cluster/imports/test_import_identity.py`; the expected failure is in `tests/known_bugs/test_import_inputs.py`.

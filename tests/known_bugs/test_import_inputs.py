@@ -60,6 +60,19 @@ def test_equal_rows_of_another_day_add_after_release_030(cluster: Cluster, tmp_p
     require_fix(client.fetch_rows("MATCH (a:A) RETURN a.total") == [[2]])
 
 
+@expect_bug("WRONG-516")
+def test_second_file_from_before_the_sum_rule_adds_once(start_cluster, tmp_path: Path) -> None:
+    cluster = start_cluster(partitions=1, replicas=1)
+    client = cluster.create_client()
+    client.put_schema({"nodes": {"A": {"id": "string", "props": PROPERTIES}}})
+    for name in "ab":
+        (tmp_path / f"{name}.csv").write_text(f"id,total\n{name},1\n")
+    run_import(cluster, "--nodes", f"A={tmp_path}/a.csv", f"A={tmp_path}/b.csv")
+    client.put_schema(SCHEMA)
+    import_text(cluster, tmp_path / "b.csv", "id,total\nb,1\n")
+    require_fix(client.fetch_rows("MATCH (a:A) RETURN sum(a.total)") == [[2]])
+
+
 def make_keyed_schema(**properties: str) -> dict:
     edge_type = {"endpoints": [["A", "A"]], "id": "int", "props": properties}
     return {"nodes": {"A": SUMMED_LABEL}, "edges": {"SENT": edge_type}}

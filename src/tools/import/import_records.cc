@@ -113,15 +113,23 @@ void add_layout_records(const FileSummary& file, std::set<std::string>& names) {
   }
 }
 
-std::string format_partitions(const ImportSource& source) {
-  const std::filesystem::path path =
-      is_s3_location(source.path) ? std::filesystem::path(source.path)
-                                  : std::filesystem::absolute(source.path).lexically_normal();
+std::string format_path_partitions(const std::filesystem::path& path) {
   std::string partitions;
   for (const std::filesystem::path& part : path.parent_path()) {
     if (part.string().find('=') != std::string::npos) partitions += '/' + part.string();
   }
   return partitions;
+}
+
+// A symbolic link may lead into a partition, or out of one, so the path with more of them counts.
+std::string format_partitions(const ImportSource& source) {
+  if (is_s3_location(source.path)) return format_path_partitions(source.path);
+  const std::string named =
+      format_path_partitions(std::filesystem::absolute(source.path).lexically_normal());
+  std::error_code error;  // The result is then empty, and reading the file reports the cause.
+  const std::string resolved =
+      format_path_partitions(std::filesystem::canonical(source.path, error));
+  return std::ranges::count(resolved, '/') > std::ranges::count(named, '/') ? resolved : named;
 }
 
 RunOrigin compute_run_origin(const std::vector<RecordedFile>& files) {
@@ -486,13 +494,14 @@ std::vector<ImportRecords::SumRecord> ImportRecords::list_loads(
     }
   }
   // A -v2 run may have loaded one of the files, or the first ones. Its records may be those of a
-  // repeat with other bytes, such as another delimiter.
+  // repeat with other bytes, such as another delimiter. So may a run from before the property had
+  // the rule `sum`. Neither has a RunOrigin.
   const FileSummary* summed_file = nullptr;
   const auto add_runs = [&](const std::string& fingerprint) {
     std::uint64_t number = 0;
     for (const std::string& stream : streams_.list_run_streams(fingerprint)) {
       ++number;
-      if (may_be_legacy_import(stream)) loads.push_back({stream, number, summed_file});
+      if (parse_run_origin(stream).files_hash == 0) loads.push_back({stream, number, summed_file});
     }
   };
   for (const RecordedFile& file : files) {

@@ -103,6 +103,33 @@ def test_command_adds_each_file_once(cluster: Cluster, tmp_path: Path, options: 
     assert fetch_total(cluster) == 10
 
 
+def test_symbolic_link_keeps_the_partition(cluster: Cluster, tmp_path: Path):
+    (tmp_path / "store").mkdir()
+    (tmp_path / "days").mkdir()
+    (tmp_path / "days/dt=2").symlink_to(tmp_path / "store")
+    for day in [1, 2]:
+        write_nodes(tmp_path / f"days/dt={day}/a.csv", "id,total\n1,1\n")
+    (tmp_path / "latest").symlink_to(tmp_path / "days/dt=1")
+    run_import(cluster, "--nodes", f"A={tmp_path}/latest")
+    assert "--run 2" in get_refusal(cluster, "--nodes", f"A={tmp_path}/days", "--column", "dt=")
+    for day in [1, 2]:
+        run_import(cluster, "--nodes", f"A={tmp_path}/days/dt={day}")
+    assert fetch_total(cluster) == 2
+
+
+def test_file_from_before_the_sum_rule_adds_once(start_cluster, tmp_path: Path):
+    cluster = start_cluster(partitions=1, replicas=1)
+    label = {"id": "int", "props": {"total": "int"}}
+    cluster.create_client().put_schema({"nodes": {"A": label}})
+    first, second = (write_nodes(tmp_path / f"{id}.csv", f"id,total\n{id},5\n") for id in [1, 2])
+    run_import(cluster, *first)
+    cluster.create_client().put_schema({"nodes": {"A": label | {"merge": {"total": "sum"}}}})
+    assert "--run 2" in get_refusal(cluster, *second, *first)
+    for arguments in [first, second]:
+        run_import(cluster, *arguments)
+    assert fetch_total(cluster) == 10
+
+
 @pytest.mark.parametrize("has_header", [True, False], ids=["header", "positions"])
 @pytest.mark.parametrize("has_property", [True, False], ids=["drop", "add"])
 def test_renamed_key_column_keeps_its_ids(
