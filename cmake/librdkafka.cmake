@@ -3,6 +3,7 @@ set(librdkafka_script ${PROJECT_SOURCE_DIR}/scripts/install-librdkafka)
 set(librdkafka_directory ${PROJECT_SOURCE_DIR}/build/librdkafka)
 execute_process(COMMAND ${librdkafka_script} ${librdkafka_directory} COMMAND_ERROR_IS_FATAL ANY)
 set_property(DIRECTORY APPEND PROPERTY CMAKE_CONFIGURE_DEPENDS ${librdkafka_script}
+                                       ${PROJECT_SOURCE_DIR}/scripts/librdkafka-transactions.h
                                        ${librdkafka_directory}/installed-script)
 
 pkg_check_modules(kafka_codecs REQUIRED IMPORTED_TARGET liblz4 libzstd zlib)

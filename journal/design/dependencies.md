@@ -50,7 +50,8 @@ process has one copy. It is linked statically, so the packages need no new file 
 curl are left out. The price is that a machine without npm gets Debian's, which the tests need anyway, and
 that librdkafka's own fixes no longer arrive through apt.
 
-The script changes three places of its source, to [bound the decompression of a fetch](../bugs/R23-compressed-fetch.md).
+The script changes its source to [bound the decompression of a fetch](../bugs/R23-compressed-fetch.md), and to
+[decide transactions by their markers](../bugs/WRONG-465-aborted-messages.md).
 
 The npm package omits the CMake modules, so the script uses `configure`. `--disable-c11threads` replaced 80
 lines that had mapped C11 threads to pthreads for ThreadSanitizer.

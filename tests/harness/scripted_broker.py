@@ -71,13 +71,19 @@ class PartitionLog:
     batches: list[bytes] = field(default_factory=list)  # One record each; empty if compacted.
     aborted_offsets: list[int] = field(default_factory=list)  # The first of each transaction.
     stable_offset: int | None = None  # The first offset of an open transaction.
+    max_result_bytes: int | None = None  # A longer fetch result ends with a partial batch.
 
     def append_record(
-        self, key: bytes | None, value: bytes | None, attributes: int = 0, timestamp_ms: int = 0
+        self,
+        key: bytes | None,
+        value: bytes | None,
+        attributes: int = 0,
+        timestamp_ms: int = 0,
+        producer_id: int = PRODUCER_ID,
     ) -> None:
         record = bytes(3) + (pack_varint(-1) if key is None else pack_varint(len(key)) + key)
         record += (pack_varint(-1) if value is None else pack_varint(len(value)) + value) + bytes(1)
-        producer_id = PRODUCER_ID if attributes & TRANSACTIONAL else -1
+        producer_id = producer_id if attributes & TRANSACTIONAL else -1
         times = (timestamp_ms, timestamp_ms)
         body = pack_fields("hiqqqhii", attributes, 0, *times, producer_id, 0, 0, 1)
         body += pack_varint(len(record)) + record
@@ -90,9 +96,18 @@ class PartitionLog:
     def append_transaction(self, messages: list, is_committed: bool = True) -> None:
         if not is_committed:
             self.aborted_offsets.append(len(self.batches))
+        self.append_transactional_messages(messages)
+        self.append_marker(is_committed)
+
+    def append_transactional_messages(self, messages: list, producer_id: int = PRODUCER_ID) -> None:
         for message in messages:
-            self.append_record(None, encode_message(message), TRANSACTIONAL)
-        self.append_record(pack_fields("hh", 0, is_committed), bytes(6), TRANSACTIONAL | CONTROL)
+            value = encode_message(message)
+            self.append_record(None, value, TRANSACTIONAL, producer_id=producer_id)
+
+    def append_marker(self, is_committed: bool, producer_id: int = PRODUCER_ID) -> None:
+        """Does not add to `aborted_offsets`."""
+        key = pack_fields("hh", 0, is_committed)
+        self.append_record(key, bytes(6), TRANSACTIONAL | CONTROL, producer_id=producer_id)
 
     def list_aborted_offsets(self, fetch_offset: int) -> list[int]:
         """Of the transactions whose marker is not below `fetch_offset`."""
@@ -122,7 +137,7 @@ class PartitionLog:
         end_offset = len(self.batches)
         stable_offset = end_offset if self.stable_offset is None else self.stable_offset
         limit = stable_offset if is_read_committed else end_offset
-        records = b"".join(self.batches[fetch_offset:limit])
+        records = b"".join(self.batches[fetch_offset:limit])[: self.max_result_bytes]
         error = OFFSET_OUT_OF_RANGE * (fetch_offset > end_offset)
         offsets = self.list_aborted_offsets(fetch_offset) if is_read_committed else []
         aborted = pack_array([pack_fields("qq", PRODUCER_ID, offset) for offset in offsets])

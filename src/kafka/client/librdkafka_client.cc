@@ -51,14 +51,13 @@ struct FetchedBatches {
 };
 
 // One partition's part of a fetch response. Has no bytes for any other line.
-FetchedBatches parse_fetched_batches(std::string_view log_line) {
-  constexpr std::string_view kMarker = "] MessageSet size ";
-  const std::size_t index = log_line.find(kMarker);
+FetchedBatches parse_fetched_batches(std::string_view log_line, std::string_view size_label) {
+  const std::size_t index = log_line.find(size_label);
   FetchedBatches batches;
   if (index == std::string_view::npos) return batches;
   std::from_chars(log_line.begin() + (log_line.rfind('[', index) + 1), log_line.end(),
                   batches.partition);
-  std::from_chars(log_line.begin() + index + kMarker.size(), log_line.end(), batches.byte_count);
+  std::from_chars(log_line.begin() + index + size_label.size(), log_line.end(), batches.byte_count);
   return batches;
 }
 
@@ -217,7 +216,14 @@ void LibrdkafkaClient::handle_log_line(const rd_kafka_t* handle, int level, cons
       (level < LOG_DEBUG && std::string_view(facility) == "CLUSTERID")) {
     client.has_identity_changed_ = true;
   }
-  if (const auto [partition, byte_count] = parse_fetched_batches(text); byte_count > 0) {
+  // A scan for a transaction marker is progress, but says nothing about the compression ratio.
+  if (const auto [partition, byte_count] = parse_fetched_batches(text, "] scan size ");
+      byte_count > 0) {
+    const std::lock_guard lock(client.fetched_bytes_mutex_);
+    client.fetched_bytes_[partition] += byte_count;
+  }
+  if (const auto [partition, byte_count] = parse_fetched_batches(text, "] MessageSet size ");
+      byte_count > 0) {
     const std::lock_guard lock(client.fetched_bytes_mutex_);
     client.fetched_bytes_[partition] += byte_count;
     client.batch_bytes_ += byte_count;
