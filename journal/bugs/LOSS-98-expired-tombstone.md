@@ -8,6 +8,6 @@
 
 **Options.** The watermark is an epoch, which has no time beyond the horizon or after a restore. Messages' timestamps are the producers', and are old in every first read of a compacted topic. A field in `TopicBinding` would be unreadable for 0.3.0, which ignores the new key.
 
-**Cost.** The halt is conservative: the removed record may have been an upsert, and the mapping may delete nothing. A source of 0.3.0 has no saved time, so [its watermark is dated](CRASH-130-compacted-source-halts-after-upgrade.md), and one that is restored or far behind halts at its next compacted offset. The bound relies on the gateways' wall clocks and on the topic's current setting.
+**Cost.** The halt is conservative: the removed record may have been an upsert, and the mapping may delete nothing. A source of 0.3.0 has no saved time, so [its watermark is dated](CRASH-130-compacted-source-halts-after-upgrade.md), and one that is restored or far behind halts at its next compacted offset. The bound relies on the gateways' wall clocks and on the [settings that the source has read](LOSS-464-raised-tombstone-retention.md).
 
 **Test.** `test_compacted_offset_halts_once_a_tombstone_may_have_expired` in `tests/cluster/kafka/test_kafka_recovery.py`.

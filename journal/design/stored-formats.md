@@ -151,4 +151,4 @@ None is written below that version.
 | Requests' events | A `RequestHeader` without bytes, which looks an id up (`src/rpc/request_events.h`) |
 | Replicated values | Bounded relative deadlines of suppressions (`src/model/suppression.cc`) |
 
-Two metadata keys are also written at version 4, because 0.3.0 ignores them: `source/caught-up-time/NAME`, and `clock/upgrade-time-v1` (`src/rpc/metadata/upgrade_time.h`).
+Three metadata keys are also written at version 4, because 0.3.0 ignores them: `source/caught-up-time/NAME`, `source/tombstone-retention/NAME`, and `clock/upgrade-time-v1` (`src/rpc/metadata/upgrade_time.h`).

@@ -133,10 +133,18 @@ void SourceConsumer::append_caught_up_time_update(std::vector<MetadataUpdate>& u
     updates.push_back({std::move(key), encode_source_record(*source_.caught_up_time)});
 }
 
+void SourceConsumer::append_tombstone_retention_update(std::vector<MetadataUpdate>& updates) const {
+  MetadataUpdate update{make_tombstone_retention_key(source_.name)};
+  if (source_.min_tombstone_retention_ms != kUnknownRetentionMs)
+    update.value = encode_source_record(source_.min_tombstone_retention_ms);
+  if (context_.get_timeline().get_metadata().find_value(update.key) != update.value)
+    updates.push_back(std::move(update));
+}
+
 void SourceConsumer::run_tick() {
   const EpochTimeline& timeline = context_.get_timeline();
   channel_->publish_view(timeline.get_newest_catalog(), timeline.get_newest_epoch(),
-                         source_.caught_up_time);
+                         {source_.caught_up_time, source_.min_tombstone_retention_ms});
   if (context_.loop.get_time() > counters_->batch_limit_expiry)
     counters_->max_batch_bytes = SIZE_MAX;
   update_priority();
@@ -227,6 +235,11 @@ void SourceConsumer::handle_event(MonitorReport report) {
   if (status) end_offsets_ = report.sample->end_offsets;
   if (!std::exchange(has_monitor_report_, true)) submit_halt_if_due();
   if (!status) return;
+  // Each sample holds the lowest value since its own request.
+  const std::int64_t retention_ms = report.sample->tombstone_retention_ms;
+  source_.min_tombstone_retention_ms = std::min(source_.min_tombstone_retention_ms, retention_ms);
+  for (EndOffsetSample& sample : unreached_samples_)
+    sample.tombstone_retention_ms = std::min(sample.tombstone_retention_ms, retention_ms);
   // Without every second sample, a lagging source's watermark advances in larger steps.
   if (unreached_samples_.size() >= kMaxUnreachedSamples) {
     std::erase_if(unreached_samples_,
@@ -307,7 +320,10 @@ void SourceConsumer::submit_batch(std::uint64_t id, PendingBatch& pending) {
   updates.push_back({make_anchor_key(source_.name, batch.partition)});
   if (batch.anchor) updates.back().value = encode_source_record(*batch.anchor);
   append_binding_update(updates);
-  if (batch.previous_position == 0) append_caught_up_time_update(updates);
+  if (batch.previous_position == 0) {
+    append_caught_up_time_update(updates);
+    append_tombstone_retention_update(updates);
+  }
   context_.gateway.get_submitter().submit_batch(
       {.stream = make_stream_name(source_.name, batch.partition),
        .kind = StreamKind::kOffset,
@@ -379,6 +395,7 @@ void SourceConsumer::advance_watermark() {
   if (compare_identities(source_.definition.topic, source_.binding.identity, reached->identity)) {
     source_.progress.watermark = reached->watermark;
     source_.caught_up_time = reached->request_time;
+    source_.min_tombstone_retention_ms = reached->tombstone_retention_ms;
   }
   unreached_samples_.erase(unreached_samples_.begin(), reached.base());
 }
@@ -407,6 +424,9 @@ void SourceConsumer::send_heartbeat() {
   append_anchor_updates(command.updates);
   if (source_.progress.watermark != SourceWatermark())
     append_caught_up_time_update(command.updates);
+  if (next_halt_cause_ && is_expired_tombstone_halt(*next_halt_cause_))
+    source_.min_tombstone_retention_ms = 0;
+  append_tombstone_retention_update(command.updates);
   if (next_halt_cause_ && batches_.empty()) {
     const SourceLease lease{context_.server_id, context_.loop.generate_random(), *next_halt_cause_};
     command.updates.push_back({lease_condition_.key, encode_source_record(lease)});

@@ -99,6 +99,7 @@ class SourceConsumer : public std::enable_shared_from_this<SourceConsumer> {
   void append_anchor_updates(std::vector<MetadataUpdate>& updates);
   void initialize_caught_up_time(bool has_positions);
   void append_caught_up_time_update(std::vector<MetadataUpdate>& updates) const;
+  void append_tombstone_retention_update(std::vector<MetadataUpdate>& updates) const;
   void update_priority();
   void submit_batches();
   void submit_batch(std::uint64_t id, PendingBatch& pending);

@@ -54,13 +54,17 @@ bool starts_after_messages(const SourceDefinition& definition,
          std::ranges::any_of(definition.start_offsets, [](auto offset) { return offset > 0; });
 }
 
+Result<TimestampMs> read_caught_up_time(const EpochTimeline& timeline, std::string_view name) {
+  return decode_source_record<TimestampMs>(
+      timeline.get_metadata().find_value(make_caught_up_time_key(name)).value_or(""));
+}
+
 // The offset 0 keeps the earlier start offset in `binding`, and thus that start's caught-up time.
 TimestampMs include_earlier_start(const EpochTimeline& timeline, const SourceState& source,
                                   const TopicBinding& binding, TimestampMs time) {
   const PartitionOffsets& offsets = source.definition.start_offsets;
   const PartitionOffsets earlier_offsets = binding.earliest_offsets.value_or(PartitionOffsets());
-  const Result<TimestampMs> saved_time = decode_source_record<TimestampMs>(
-      timeline.get_metadata().find_value(make_caught_up_time_key(source.name)).value_or(""));
+  const Result<TimestampMs> saved_time = read_caught_up_time(timeline, source.name);
   for (std::size_t partition = 0; saved_time && partition < offsets.size(); ++partition) {
     if (offsets[partition] == 0 && get_offset(earlier_offsets, partition) > 0)
       return std::min(time, *saved_time);
@@ -347,8 +351,13 @@ Result<Updates> SourceRegistry::build_put_updates(const std::string& name,
         is_confirmed ? context_.loop.get_wall_time()
                      : include_earlier_start(timeline, source, *binding, lookup.min_start_time));
     updates.push_back({make_caught_up_time_key(name), encode_source_record(time)});
+    // A repeated start keeps what the source has observed since that time.
+    const Result<TimestampMs> saved_time = read_caught_up_time(timeline, name);
+    if (starts_over || !saved_time || time > *saved_time)
+      updates.push_back({make_tombstone_retention_key(name)});
   } else if (starts_over) {
     updates.push_back({make_caught_up_time_key(name)});
+    updates.push_back({make_tombstone_retention_key(name)});
   }
   if (is_binding_changed)
     updates.push_back({make_binding_key(name), encode_source_record(*binding)});

@@ -193,7 +193,8 @@ class CommandTest : public ClusterTestFixture {
       for (const auto& [key, value] : metadata.find_entries(prefix)) {
         // A running source renews these by itself.
         if (!key.starts_with("source/progress/") && !key.starts_with("source/watermark/") &&
-            !key.starts_with("source/caught-up-time/"))
+            !key.starts_with("source/caught-up-time/") &&
+            !key.starts_with("source/tombstone-retention/"))
           state[key] = value;
       }
     }

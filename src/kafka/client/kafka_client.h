@@ -81,6 +81,8 @@ class KafkaClient {
   virtual Result<std::size_t> confirm_leaders() = 0;
   // Of the answers of the last confirm_leaders that succeeded.
   virtual const std::string& get_confirmed_topic_id() const = 0;
+  // The topic's delete.retention.ms as confirm_leaders last read it. Absent if it never has.
+  virtual std::optional<std::int64_t> get_tombstone_retention_ms() const = 0;
   // For a client that reads messages. See ElectionRules::trusts_in_sync_set.
   virtual void trust_in_sync_sets() = 0;
   // Afterwards confirm_leaders omits the partitions without a leader, and fetch_offsets gives 0 for

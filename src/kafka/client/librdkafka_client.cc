@@ -366,6 +366,8 @@ void LibrdkafkaClient::update_election_rules() {
   are_settings_forbidden_ = !settings && settings.get_error().code == ErrorCode::kForbidden;
   election_rules_ = {.trusts_in_sync_set = election_rules_.trusts_in_sync_set};
   if (!settings) return;
+  if (std::int64_t value = 0; absl::SimpleAtoi((*settings)["delete.retention.ms"], &value))
+    tombstone_retention_ms_ = value;
   const std::string& text = (*settings)["min.insync.replicas"];
   if (!absl::SimpleAtoi(text, &election_rules_.min_in_sync_count))
     election_rules_.min_in_sync_count = text.empty() ? std::numeric_limits<std::size_t>::max() : 1;

@@ -33,6 +33,9 @@ class LibrdkafkaClient final : public KafkaClient {
   std::string fetch_cluster_id() override;
   Result<std::size_t> confirm_leaders() override;
   const std::string& get_confirmed_topic_id() const override { return confirmed_topic_id_; }
+  std::optional<std::int64_t> get_tombstone_retention_ms() const override {
+    return tombstone_retention_ms_;
+  }
   void trust_in_sync_sets() override { election_rules_.trusts_in_sync_set = true; }
   void skip_leaderless_partitions() override { skips_leaderless_partitions_ = true; }
   bool is_leaderless(std::size_t partition) const override {
@@ -95,6 +98,7 @@ class LibrdkafkaClient final : public KafkaClient {
   std::set<std::size_t> leaderless_partitions_;  // As of confirm_leaders.
   std::string confirmed_topic_id_;
   ElectionRules election_rules_;
+  std::optional<std::int64_t> tombstone_retention_ms_;
   bool has_settings_reply_ = false;
   bool are_settings_forbidden_ = false;
   std::chrono::steady_clock::time_point election_rules_expiry_;

@@ -213,9 +213,10 @@ Status TopicSession::verify_gap(const TopicEntry& entry) {
 // Any other record that compaction removes has a successor.
 bool TopicSession::may_have_lost_tombstones() const {
   if (definition_.rules.ignores_tombstones) return false;
-  return !caught_up_time_ || !gap_verifier_ ||
-         get_thread_runtime().get_wall_time() / 1ms - *caught_up_time_ >=
-             gap_verifier_->get_tombstone_retention_ms();
+  const auto& [caught_up_time, min_retention_ms] = catch_up_state_;
+  return !caught_up_time || !gap_verifier_ || min_retention_ms == 0 ||
+         get_thread_runtime().get_wall_time() / 1ms - *caught_up_time >=
+             std::min(min_retention_ms, gap_verifier_->get_tombstone_retention_ms());
 }
 
 // Between its last anchor and the position, the source has read no other message.

@@ -31,8 +31,7 @@ class TopicSession {
   bool has_reconnected() const { return fetch_client_->has_reconnected(); }
   // Fails if the session has stopped reading. Another client has just reported `end_offsets`.
   Status check_progress(StallDetector& detector, const PartitionOffsets& end_offsets);
-  // See SourceState::caught_up_time.
-  void set_caught_up_time(std::optional<TimestampMs> time) { caught_up_time_ = time; }
+  void set_catch_up_state(CatchUpState state) { catch_up_state_ = state; }
 
   // Starts every partition, and returns the first offset that each of them will deliver.
   Result<PartitionOffsets> start_partitions(const std::vector<PartitionCursor>& cursors);
@@ -80,7 +79,7 @@ class TopicSession {
   TopicBinding& binding_;
   absl::AnyInvocable<bool()> is_stopped_;  // Until it moves to `gap_verifier_`.
   const std::size_t min_fetch_share_;
-  std::optional<TimestampMs> caught_up_time_;
+  CatchUpState catch_up_state_;
   bool can_fetch_more_ = false;
   std::uint64_t polled_count_ = 0;
   std::uint64_t polled_bytes_ = 0;

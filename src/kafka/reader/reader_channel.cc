@@ -3,11 +3,11 @@
 namespace epochgraph {
 
 void ReaderChannel::publish_view(CatalogPtr catalog, Epoch newest_epoch,
-                                 std::optional<TimestampMs> caught_up_time) {
+                                 CatchUpState catch_up_state) {
   const std::lock_guard lock(mutex_);
   catalog_ = std::move(catalog);
   newest_epoch_ = newest_epoch;
-  caught_up_time_ = caught_up_time;
+  catch_up_state_ = catch_up_state;
 }
 
 void ReaderChannel::confirm_catalog(CatalogPtr catalog) {
@@ -74,9 +74,9 @@ void ReaderChannel::set_partition_count(std::size_t partition_count) {
   partition_count_ = partition_count;
 }
 
-std::optional<TimestampMs> ReaderChannel::get_caught_up_time() const {
+CatchUpState ReaderChannel::get_catch_up_state() const {
   const std::lock_guard lock(mutex_);
-  return caught_up_time_;
+  return catch_up_state_;
 }
 
 void ReaderChannel::set_end_offsets(PartitionOffsets end_offsets) {

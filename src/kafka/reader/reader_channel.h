@@ -43,6 +43,7 @@ struct EndOffsetSample {
   PartitionOffsets end_offsets;
   TopicIdentity identity;
   TimestampMs request_time = 0;  // Wall time.
+  std::int64_t tombstone_retention_ms = kUnknownRetentionMs;
 };
 struct MonitorReport {
   Result<EndOffsetSample> sample;
@@ -78,8 +79,7 @@ class ReaderChannel {
         condition_(runtime.create_condition_variable()) {}
 
   // For the event loop.
-  void publish_view(CatalogPtr catalog, Epoch newest_epoch,
-                    std::optional<TimestampMs> caught_up_time);
+  void publish_view(CatalogPtr catalog, Epoch newest_epoch, CatchUpState catch_up_state);
   // `catalog` includes every change that was committed before the CatalogRequest.
   void confirm_catalog(CatalogPtr catalog);
   void release_bytes(std::size_t byte_count);
@@ -102,7 +102,7 @@ class ReaderChannel {
   Epoch get_newest_epoch() const;
   std::size_t get_partition_count() const;
   void set_partition_count(std::size_t partition_count);
-  std::optional<TimestampMs> get_caught_up_time() const;
+  CatchUpState get_catch_up_state() const;
   void set_end_offsets(PartitionOffsets end_offsets);
   // Returns each sample of the monitor at most once.
   std::optional<PartitionOffsets> take_end_offsets();
@@ -118,7 +118,7 @@ class ReaderChannel {
   const std::unique_ptr<ConditionVariable> condition_;
   CatalogPtr catalog_;
   Epoch newest_epoch_;
-  std::optional<TimestampMs> caught_up_time_;
+  CatchUpState catch_up_state_;
   std::optional<PartitionOffsets> end_offsets_;
   std::size_t pending_bytes_ = 0;
   std::size_t partition_count_ = 0;

@@ -110,7 +110,7 @@ class TopicReader {
     bool is_verified = false;
     for (Duration delay{}; channel_.sleep_for(delay) &&
                            channel_.get_partition_count() <= session.get_partition_count();) {
-      session.set_caught_up_time(channel_.get_caught_up_time());
+      session.set_catch_up_state(channel_.get_catch_up_state());
       const std::vector<TopicEntry> chunk = poll_chunk(session);
       const Status status = add_chunk(chunk, session);
       post_batches();
@@ -327,7 +327,8 @@ Result<EndOffsetSample> sample_end_offsets(KafkaClient& client, ReaderChannel& c
   return EndOffsetSample{watermark,
                          *std::move(end_offsets),
                          {client.fetch_cluster_id(), client.get_confirmed_topic_id()},
-                         request_time};
+                         request_time,
+                         client.get_tombstone_retention_ms().value_or(kUnknownRetentionMs)};
 }
 
 // Returns once the consumer stops, or `client` has to be replaced.

@@ -69,8 +69,9 @@ Error make_expired_tombstone_halt(MessagePosition position, std::int64_t retenti
   return make_error(
       kHaltCode,
       "{}compaction has removed a record of partition {} from offset {} on, and the source is not "
-      "known to have caught up within the topic's delete.retention.ms ({}). Delete the nodes and "
-      R"(edges whose keys the topic no longer has, and give the next offsets as "start")",
+      "known to have caught up within the topic's delete.retention.ms ({}), or an earlier, lower "
+      "value of it. Delete the nodes and edges whose keys the topic no longer has, and give the "
+      R"(next offsets as "start")",
       kExpiredTombstonePrefix, position.partition, position.offset, retention_ms);
 }
 

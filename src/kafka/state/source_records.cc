@@ -97,6 +97,10 @@ std::string make_caught_up_time_key(std::string_view name) {
   return fmt::format("source/caught-up-time/{}", name);
 }
 
+std::string make_tombstone_retention_key(std::string_view name) {
+  return fmt::format("source/tombstone-retention/{}", name);
+}
+
 std::string make_anchor_key(std::string_view name, std::size_t partition) {
   return fmt::format("{}{}/{}", kSourceAnchorPrefix, name, partition);
 }
@@ -190,6 +194,9 @@ Result<SourceState> read_source(const EpochTimeline& timeline, const std::string
   if (const std::string key = make_caught_up_time_key(name);
       timeline.get_metadata().find_value(key))
     RETURN_IF_ERROR(read_record(timeline, key, source.caught_up_time.emplace()));
+  if (const std::string key = make_tombstone_retention_key(name);
+      timeline.get_metadata().find_value(key))
+    RETURN_IF_ERROR(read_record(timeline, key, source.min_tombstone_retention_ms));
   return source;
 }
 

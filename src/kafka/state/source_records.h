@@ -53,6 +53,15 @@ struct PartitionCursor {
   std::optional<PartitionAnchor> find_anchor(std::int64_t start_offset) const;
 };
 
+// A source has observed no delete.retention.ms.
+inline constexpr std::int64_t kUnknownRetentionMs = INT64_MAX;
+
+// The fields of SourceState that decide whether a tombstone may have expired unread.
+struct CatchUpState {
+  std::optional<TimestampMs> caught_up_time;
+  std::int64_t min_tombstone_retention_ms = kUnknownRetentionMs;
+};
+
 struct SourceState {
   std::string name;
   SourceDefinition definition;
@@ -63,6 +72,9 @@ struct SourceState {
   // unread tombstone of an applied message for the topic's delete.retention.ms from then on. Absent
   // before the first batch, and in the state of release 0.3.0.
   std::optional<TimestampMs> caught_up_time;
+  // The lowest delete.retention.ms that was observed since then, or 0 after a halt for an expired
+  // tombstone. Raising the setting restores no tombstone.
+  std::int64_t min_tombstone_retention_ms = kUnknownRetentionMs;
 
   bool is_handover_requested() const { return progress.handover_token == lease.token; }
 };
@@ -75,6 +87,7 @@ std::string make_definition_key(std::string_view name);
 // These outlive the source, as its stream positions do.
 std::string make_binding_key(std::string_view name);
 std::string make_caught_up_time_key(std::string_view name);
+std::string make_tombstone_retention_key(std::string_view name);
 std::string make_anchor_key(std::string_view name, std::size_t partition);
 std::string make_stream_name(std::string_view name, std::size_t partition);
 

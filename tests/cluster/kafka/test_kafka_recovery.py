@@ -112,6 +112,36 @@ def test_compacted_offset_halts_once_a_tombstone_may_have_expired(
     assert fetch_person_ids(source.client) == [0, 2, 4]
 
 
+@pytest.mark.parametrize("is_halted_first", [False, True])
+def test_raised_tombstone_retention_passes_no_expired_tombstone(
+    broker: ScriptedBroker, source: Source, is_halted_first: bool  # noqa: F811
+) -> None:
+    """The source starts two hours ago, and an open transaction keeps it from catching up."""
+    start_ms = int(time.time() * 1000) - 2 * HOUR_MS
+    definition = {"allow_compaction": [], "start": {"timestamp": start_ms}}
+    broker.cleanup_policy = "compact"
+    broker.tombstone_retention_ms = 24 * HOUR_MS if is_halted_first else HOUR_MS
+    log = make_timed_log([start_ms] * 3, 0)
+    log.stable_offset = 2
+    broker.partitions.append(log)
+    source.put_definition(**definition)
+    source.wait_for_offsets([2])
+    source.wait_for_state("running")
+    source.delete_definition()
+
+    broker.partitions[0] = make_timed_log([start_ms, start_ms, None, start_ms], 0)
+    if is_halted_first:
+        broker.tombstone_retention_ms = HOUR_MS
+        source.put_definition(**definition)
+        source.wait_for_state("halted", EXPIRY_CAUSE)
+    broker.tombstone_retention_ms = 48 * HOUR_MS
+    source.put_definition(**definition)
+    source.wait_for_state("halted", f"delete.retention.ms ({48 * HOUR_MS})")
+    assert fetch_person_ids(source.client) == [0, 1]
+    source.put_definition(allow_compaction=[], start={"0": 2})
+    source.wait_for_offsets([4])
+
+
 def make_timed_log(times_ms: list[int | None], marker_count: int) -> PartitionLog:
     """None is a compacted offset. The markers precede the last message."""
     log = PartitionLog()

@@ -54,6 +54,9 @@ class SimulatedKafkaClient final : public KafkaClient {
     return delay_reply(topic_.partitions.size());
   }
   const std::string& get_confirmed_topic_id() const override { return confirmed_topic_id_; }
+  std::optional<std::int64_t> get_tombstone_retention_ms() const override {
+    return topic_.tombstone_retention / 1ms;
+  }
   void skip_leaderless_partitions() override { skips_leaderless_partitions_ = true; }
   bool is_leaderless(std::size_t partition) const override {
     return leaderless_partitions_.contains(partition);
