@@ -205,6 +205,8 @@ Some commit ids [no longer resolve](design/unreleased-work.md#commit-ids-that-no
 - [Tests that could not fail, and the disk space of CI](design/stricter-tests.md)
 - [A check of the fixes of sequencers and storage nodes](design/core-fixes-check.md)
 - [A check of the operator's tools before 0.3.1](design/check-of-the-tools-0.3.1.md)
+- [A check of the core before 0.3.1](design/check-of-the-core-0.3.1.md)
+- [A check of the clients and connectors before 0.3.1](design/check-of-the-connectors-0.3.1.md)
 - [A check of compressed fetches, source priorities and upgraded imports](design/connector-check.md)
 - [A check of the fixes of aggregates, clocks and sessions](design/aggregates-and-clocks-check.md)
 - [A check of the fixes of checkouts, queries and gateways](design/check-of-checkouts-and-queries.md)
@@ -617,7 +619,10 @@ One entry for each bug: who found it, its cause, the fix and its test. The READM
 - [CRASH-470: sequencers that started in a read outage never read their logs again](bugs/CRASH-470-unreadable-logs-are-not-reread.md)
 - [CRASH-474: self-repair onto a spare stopped the upserts of its neighbors](bugs/CRASH-474-spare-takes-its-neighbors-reserve.md)
 - [CRASH-490: a query set stores no aggregate of a costly expression](bugs/CRASH-490-costly-expression-is-not-stored.md)
+- [CRASH-495: one catch-up after a pause of 1 s took 12.6 s (open)](bugs/CRASH-495-slow-catch-up-after-a-short-pause.md)
 - [CRASH-496: load shedding gave up during timeouts, and started after a short burst](bugs/CRASH-496-shedding-depends-on-chance.md)
+- [CRASH-497: after a kill of all replicas under load, the replay outlasts the recovery limit (open)](bugs/CRASH-497-replay-outlasts-a-kill.md)
+- [CRASH-498: checkpoints take the spare CPU time that a catch-up needs (open)](bugs/CRASH-498-checkpoints-delay-a-catch-up.md)
 - [SEC-1: input after a TLS `close_notify` was buffered without a limit](bugs/SEC-1-input-after-close-notify.md)
 - [SEC-2: request headers alone made a gateway allocate gigabytes](bugs/SEC-2-declared-body-size.md)
 - [SEC-3: clients without a token blocked other clients](bugs/SEC-3-clients-without-a-token.md)
