@@ -205,6 +205,7 @@ Some commit ids [no longer resolve](design/unreleased-work.md#commit-ids-that-no
 - [Tests that could not fail, and the disk space of CI](design/stricter-tests.md)
 - [A check of the fixes of sequencers and storage nodes](design/core-fixes-check.md)
 - [A check of the operator's tools before 0.3.1](design/check-of-the-tools-0.3.1.md)
+- [Recorded histories on separate machines](design/history-on-separate-machines.md)
 - [A check of the core before 0.3.1](design/check-of-the-core-0.3.1.md)
 - [A check of the clients and connectors before 0.3.1](design/check-of-the-connectors-0.3.1.md)
 - [A check of compressed fetches, source priorities and upgraded imports](design/connector-check.md)
@@ -321,6 +322,7 @@ One entry for each bug: who found it, its cause, the fix and its test. The READM
 - [LOSS-111: a start at explicit offsets passed an expired tombstone](bugs/LOSS-111-expired-tombstone-after-start-offsets.md)
 - [LOSS-324: a source of 0.3.0 without a saved position passed an expired tombstone](bugs/LOSS-324-undated-start-of-the-last-release.md)
 - [LOSS-400: a brief read outage during a start discards every replica](bugs/LOSS-400-brief-read-outage-discards-all-replicas.md)
+- [LOSS-460: a new summed file was skipped if its events equalled an earlier import's](bugs/LOSS-460-equal-rows-of-two-days.md)
 - [LOSS-471: replacement storage nodes deleted their WALs in a read outage](bugs/LOSS-471-unreadable-topology.md)
 - [LOSS-472: an outdated replica counted as a source for a repair](bugs/LOSS-472-outdated-repair-source.md)
 - [LOSS-473: two sequencers that started in a read outage lost acknowledged commands](bugs/LOSS-473-unreadable-logs-elect-an-old-one.md)
@@ -463,6 +465,10 @@ One entry for each bug: who found it, its cause, the fix and its test. The READM
 - [WRONG-360: a Bolt session's epoch decreased one second after a partition's replicas stopped](bugs/WRONG-360-rollback-just-after-replicas-stop.md)
 - [WRONG-432: the advice for a key column of nulls retyped another column](bugs/WRONG-432-advice-for-one-key-column.md)
 - [WRONG-453: a gateway closed a connection at an unclosed epoch, and its client read an older one](bugs/WRONG-453-reconnection-lowers-the-epoch.md)
+- [WRONG-461: one command added a summed file twice](bugs/WRONG-461-summed-file-twice-in-one-command.md)
+- [WRONG-462: a property that `--column` names changed the ids of `--id-from`](bugs/WRONG-462-renamed-key-column.md)
+- [WRONG-515: a summed file added again after an import through a symbolic link](bugs/WRONG-515-summed-file-through-a-link.md)
+- [WRONG-516: a file from before its property's rule `sum` added again](bugs/WRONG-516-file-from-before-the-sum-rule.md)
 - [CRASH-1: node deletes aborted every server, and again at each restart](bugs/CRASH-1-node-deletes-exhaust-memory.md)
 - [CRASH-2: deleting a hub while memory was short aborted all replicas](bugs/CRASH-2-hub-delete-exhausts-memory.md)
 - [CRASH-3: a schema change that added indexes aborted every server](bugs/CRASH-3-new-index-exhausts-memory.md)
@@ -616,6 +622,7 @@ One entry for each bug: who found it, its cause, the fix and its test. The READM
 - [CRASH-431: a command of 0.3.0 was refused after an addition and a drop](bugs/CRASH-431-added-and-dropped-key-properties.md)
 - [CRASH-433: a source aborts gateways with a small `RLIMIT_DATA`](bugs/CRASH-433-thread-stacks-of-a-source.md)
 - [CRASH-452: one request with many lists ended a storage node](bugs/CRASH-452-many-lists-end-a-storage-node.md)
+- [CRASH-463: a command of 0.3.0 was refused after drops in two edge types](bugs/CRASH-463-drops-in-two-edge-types.md)
 - [CRASH-470: sequencers that started in a read outage never read their logs again](bugs/CRASH-470-unreadable-logs-are-not-reread.md)
 - [CRASH-474: self-repair onto a spare stopped the upserts of its neighbors](bugs/CRASH-474-spare-takes-its-neighbors-reserve.md)
 - [CRASH-490: a query set stores no aggregate of a costly expression](bugs/CRASH-490-costly-expression-is-not-stored.md)

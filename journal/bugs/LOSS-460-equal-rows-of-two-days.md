@@ -7,16 +7,17 @@
 **Cause.** A run was found by the fingerprint of its events alone, although its records named other files.
 
 **Fix.** A command continues only the runs that have recorded its summed files. The name of a summed run ends in a hash of those files and one of their `COLUMN=VALUE` directories,
-so concurrent commands for two days also get two streams. Other directories are new rows. Other bytes with a skipped column are either new rows or a new export of the same ones, and are refused with both remedies.
+so concurrent commands for two days also get two streams. Other directories, and other bytes with a skipped column, are either new rows or a new export of the same ones, and are refused with both remedies.
 A file without a skipped column has no value that the run lacks, and remains a repeat, as equal bytes are. The note about a complete run now also appears with `--run`.
 
 **Rejected.**
 
 - The next free run number: two concurrent commands would choose the same one, and so would a command after another was killed between its records and its rows.
 - `--run 1` as the statement that the rows are the same: on a graph of 0.3.0 it states that they are new. It is accepted only to complete an interrupted run.
+- Loading the rows of another directory without a question, as the first version did: a retry from `run_id=2/`, which 0.3.0 skips, then added twice.
 - Refusing all other bytes: a retry that writes its Parquet file again would fail.
 
-**Cost.** A retry that exports the same rows with other values in a skipped column is refused. One that moves them to another `COLUMN=VALUE` directory adds again.
+**Cost.** A retry that exports the same rows with other values in a skipped column, or into another `COLUMN=VALUE` directory, is refused. So is a day whose rows all equal another day's.
 
 **Open.** A run of 0.3.0 has only its fingerprint, so the cluster is the same whichever of two such files it loaded, and its repeat must keep working. The first command with those events counts as that repeat.
 So it is for a run from before the property had the rule `sum`. A repeated shard is still compared by its events; it has no `--run` with which to answer a refusal.

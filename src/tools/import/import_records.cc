@@ -541,8 +541,7 @@ ImportRecords::RunsByFiles ImportRecords::classify_runs(
     });
     if (other_file == files.end()) continue;
     result.own_streams.erase(stream);
-    if (has_same_partitions || origin.partitions_hash == 0 || import.origin.partitions_hash == 0)
-      result.ambiguous_loads.push_back({stream, numbers.at(stream), &other_file->summary});
+    result.ambiguous_loads.push_back({stream, numbers.at(stream), &other_file->summary});
   }
   return result;
 }

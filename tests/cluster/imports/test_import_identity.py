@@ -41,18 +41,21 @@ def fetch_total(cluster: Cluster) -> int:
     return fetch_row(cluster, "MATCH (a:A) RETURN sum(a.total)")[0]
 
 
-@pytest.mark.parametrize("options", [[], ["--run", 1]], ids=["default", "run"])
-def test_equal_rows_of_each_partition_add_once(cluster: Cluster, tmp_path: Path, options: list):
+def test_equal_rows_of_another_partition_need_a_run(cluster: Cluster, tmp_path: Path):
+    """They are another day's, or a retry from a directory such as `run_id=2`."""
     days = [write_nodes(tmp_path / f"dt={day}/a.csv", "id,total\n1,1\n") for day in range(3)]
-    for index, arguments in enumerate(days * 2):
-        assert ("already imported" in run_import(cluster, *arguments, *options)) == (index >= 3)
-    assert fetch_total(cluster) == 3
-    for _ in range(2):
-        run_import(cluster, *days[1], "--run", 2)
-    assert "--run 2" in get_refusal(cluster, *days[0], *days[2], *options)
+    run_import(cluster, *days[0])
+    for number, arguments in enumerate(days[1:], 2):
+        for options in [[], ["--run", 1]]:
+            assert f"new rows, pass --run {number}" in get_refusal(cluster, *arguments, *options)
+        for _ in range(2):
+            run_import(cluster, *arguments, "--run", number)
+    for arguments in days:
+        assert "already imported" in run_import(cluster, *arguments)
+    assert "--run" in get_refusal(cluster, *days[0], *days[2])
     copy = write_nodes(tmp_path / "a.csv", "id,total\n1,1\n")
-    assert "equal rows" in get_refusal(cluster, *copy, *options)
-    assert fetch_total(cluster) == 4
+    assert "equal rows" in get_refusal(cluster, *copy)
+    assert fetch_total(cluster) == 3
 
 
 @pytest.mark.parametrize("first_options", [[], SHARD_OPTIONS], ids=["log", "bulk"])
@@ -108,7 +111,7 @@ def test_symbolic_link_keeps_the_partition(cluster: Cluster, tmp_path: Path):
     (tmp_path / "days").mkdir()
     (tmp_path / "days/dt=2").symlink_to(tmp_path / "store")
     for day in [1, 2]:
-        write_nodes(tmp_path / f"days/dt={day}/a.csv", "id,total\n1,1\n")
+        write_nodes(tmp_path / f"days/dt={day}/a.csv", f"id,total\n{day},1\n")
     (tmp_path / "latest").symlink_to(tmp_path / "days/dt=1")
     run_import(cluster, "--nodes", f"A={tmp_path}/latest")
     assert "--run 2" in get_refusal(cluster, "--nodes", f"A={tmp_path}/days", "--column", "dt=")
