@@ -323,6 +323,7 @@ One entry for each bug: who found it, its cause, the fix and its test. The READM
 - [LOSS-324: a source of 0.3.0 without a saved position passed an expired tombstone](bugs/LOSS-324-undated-start-of-the-last-release.md)
 - [LOSS-400: a brief read outage during a start discards every replica](bugs/LOSS-400-brief-read-outage-discards-all-replicas.md)
 - [LOSS-460: a new summed file was skipped if its events equalled an earlier import's](bugs/LOSS-460-equal-rows-of-two-days.md)
+- [LOSS-464: raising delete.retention.ms let a source pass expired tombstones](bugs/LOSS-464-raised-tombstone-retention.md)
 - [LOSS-471: replacement storage nodes deleted their WALs in a read outage](bugs/LOSS-471-unreadable-topology.md)
 - [LOSS-472: an outdated replica counted as a source for a repair](bugs/LOSS-472-outdated-repair-source.md)
 - [LOSS-473: two sequencers that started in a read outage lost acknowledged commands](bugs/LOSS-473-unreadable-logs-elect-an-old-one.md)
@@ -467,6 +468,7 @@ One entry for each bug: who found it, its cause, the fix and its test. The READM
 - [WRONG-453: a gateway closed a connection at an unclosed epoch, and its client read an older one](bugs/WRONG-453-reconnection-lowers-the-epoch.md)
 - [WRONG-461: one command added a summed file twice](bugs/WRONG-461-summed-file-twice-in-one-command.md)
 - [WRONG-462: a property that `--column` names changed the ids of `--id-from`](bugs/WRONG-462-renamed-key-column.md)
+- [WRONG-465: a source applied messages of aborted transactions](bugs/WRONG-465-aborted-messages.md)
 - [WRONG-515: a summed file added again after an import through a symbolic link](bugs/WRONG-515-summed-file-through-a-link.md)
 - [WRONG-516: a file from before its property's rule `sum` added again](bugs/WRONG-516-file-from-before-the-sum-rule.md)
 - [CRASH-1: node deletes aborted every server, and again at each restart](bugs/CRASH-1-node-deletes-exhaust-memory.md)

@@ -10,4 +10,4 @@
 
 **Cost.** One metadata key for each source, written when its value changes. A source that is behind when the setting is raised still has to catch up within the old value. A halt that assumed 24 h, for lack of `DescribeConfigs`, also needs the next offsets. A value that was lowered and raised again while no consumer ran stays unknown, because Kafka reports no history of a setting.
 
-**Test.** `test_raised_tombstone_retention_passes_no_expired_tombstone` in `tests/cluster/kafka/test_kafka_recovery.py`.
+**Test.** `test_raised_tombstone_retention_passes_no_expired_tombstone` in `tests/cluster/kafka/test_kafka_recovery.py`. `tests/known_bugs/test_kafka.py` has the expected failure for a value that the source never saw.

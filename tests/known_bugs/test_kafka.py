@@ -1,7 +1,9 @@
 """Open bugs of Kafka sources. Each test passes once its bug is fixed."""
 
+import time
+
 from cluster.kafka.test_kafka_protocol import broker, cluster, source  # noqa: F401
-from cluster.kafka.test_kafka_recovery import START_MS, make_timed_log
+from cluster.kafka.test_kafka_recovery import HOUR_MS, START_MS, make_timed_log
 from harness.events import upsert_node
 from harness.kafka_source import Source
 from harness.markers import expect_bug, require_fix
@@ -33,3 +35,28 @@ def test_start_time_passes_no_removed_message_that_was_out_of_order(
     broker.cleanup_policy = "compact"
     broker.partitions.append(log)
     require_fix(source.send_definition(start={"timestamp": START_MS}).status == 400)
+
+
+@expect_bug("LOSS-464")
+def test_tombstone_that_expired_under_an_unseen_retention_halts_the_source(
+    broker: ScriptedBroker, source: Source  # noqa: F811
+) -> None:
+    start_ms = int(time.time() * 1000) - 2 * HOUR_MS
+    definition = {"allow_compaction": [], "start": {"timestamp": start_ms}}
+    broker.cleanup_policy = "compact"
+    broker.tombstone_retention_ms = 24 * HOUR_MS
+    log = make_timed_log([start_ms] * 3, 0)
+    log.stable_offset = 2
+    broker.partitions.append(log)
+    source.put_definition(**definition)
+    source.wait_for_offsets([2])
+    source.delete_definition()
+
+    # A retention of one hour has removed the tombstone at offset 2, and was raised again.
+    broker.partitions[0] = make_timed_log([start_ms, start_ms, None, start_ms], 0)
+    source.put_definition(**definition)
+    status = source.wait_for_status(
+        lambda body: body["halt"] or [entry["next_offset"] for entry in body["partitions"]] == [4],
+        "halt or end of the topic",
+    )
+    require_fix(status["state"] == "halted")
