@@ -204,6 +204,8 @@ void Partition::limit_cache_growth(std::uint64_t byte_count, std::uint64_t query
   components_->store.sliding_windows.limit_growth(byte_count, query_set_byte_count);
 }
 
+void Partition::pin_cache_epoch(Epoch epoch) { components_->store.partials.pin_epoch(epoch); }
+
 std::uint64_t Partition::get_cache_bytes() const {
   const Store& store = components_->store;
   return store.partials.get_byte_count() + store.sliding_windows.get_byte_count();

@@ -141,6 +141,9 @@ class Partition {
   PartitionStatistics get_statistics() const;
   // Bounds the further memory of partial aggregates. It needs no latch.
   void limit_cache_growth(std::uint64_t byte_count, std::uint64_t query_set_byte_count = 0);
+  // The partial aggregates and sliding windows stay usable at `epoch`, a recently closed one, while
+  // later epochs are applied. It replaces the previous pin, and needs no latch.
+  void pin_cache_epoch(Epoch epoch);
   // The size of the partial aggregates and sliding windows. It needs no latch.
   std::uint64_t get_cache_bytes() const;
   // In ascending order, each BackgroundBuild::incarnation with a list whose log has received many

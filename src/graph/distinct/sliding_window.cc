@@ -87,7 +87,13 @@ auto SlidingWindow::count_keys(const Request& request, WorkBudget& budget, std::
   std::unique_lock log_lock = partials.lock_for_step(budget);
   if (!log_lock) return Outcome::kSuspended;
   retain_log(read, partials);
-  if (read.state.epoch < first_epoch_ || !has_changes_from(read, partials, read.state.end) ||
+  // A read of the multiset's own epoch needs no logged change.
+  const auto can_reach = [&](UndoPosition position) {
+    return current_ && current_->epoch == read.state.epoch
+               ? ListPartials::is_loggable_position(read.store, read.scan.list.edge_type, position)
+               : has_changes_from(read, partials, position);
+  };
+  if (read.state.epoch < first_epoch_ || !can_reach(read.state.end) ||
       !is_retained(read, read.state.epoch, read.window.range)) {
     if (build != nullptr) build->needs_later_epoch = true;
     return Outcome::kFailed;
@@ -98,7 +104,7 @@ auto SlidingWindow::count_keys(const Request& request, WorkBudget& budget, std::
                                               read.list.tree, partials.log, budget)) {
     return Outcome::kSuspended;
   }
-  const bool lacks_changes = current_ && !has_changes_from(read, partials, current_->end);
+  const bool lacks_changes = current_ && !can_reach(current_->end);
   log_lock.unlock();
   if (std::exchange(is_moving_, true) || lacks_changes) clear_multiset();
   const std::size_t initial_byte_count = get_byte_count();

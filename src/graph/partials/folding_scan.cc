@@ -192,7 +192,10 @@ class FoldingScan {
     const auto has_changes_from = [&](UndoPosition position) {
       return partials_.has_changes_from(read_.store, list_id_.key.edge_type, position);
     };
-    if (!has_changes_from(read_.state.end)) return false;
+    if (!has_changes_from(read_.state.end)) {
+      return tile_set.is_at_position(read_.state.end) &&
+             ListPartials::is_loggable_position(read_.store, list_id_.key.edge_type, read_.state.end);
+    }
     if (tile_set.is_updating || !has_changes_from(tile_set.next_change.position)) {
       partials_.discard_tiles(tile_set);
       tile_set.next_change = {read_.state.end};

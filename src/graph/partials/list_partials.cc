@@ -21,6 +21,8 @@ constexpr std::size_t kMinLogBytes = 64 << 10;
 constexpr std::size_t kMaxLogBytes = 16 << 20;
 // A longer list has this much, so that the changes during the build of a window fit.
 constexpr std::size_t kHubLogBytesPerRow = 4;
+// While memory is spare, the changes since the pinned epoch may take this multiple of those limits.
+constexpr std::size_t kPinnedLogFactor = 8;
 constexpr std::size_t kTrimIntervalBytes = 8 << 10;
 constexpr WorkBudget kTrimBudget = 1000;
 
@@ -134,11 +136,16 @@ void ListPartials::retain_log(const Store& store) {
   retained_epoch_ = store.epochs.back().epoch;
 }
 
+bool ListPartials::is_loggable_position(const Store& store, EdgeTypeId edge_type,
+                                        UndoPosition position) {
+  // The log lacks the rows that a schema change has deleted.
+  return position >= store.epochs.front().end &&
+         !store.tombstones.ranges.has_tombstone(edge_type, position);
+}
+
 bool ListPartials::has_changes_from(const Store& store, EdgeTypeId edge_type,
                                     UndoPosition position) const {
-  // The log lacks the rows that a schema change has deleted.
-  return position >= std::max(log.get_start(), store.epochs.front().end) &&
-         !store.tombstones.ranges.has_tombstone(edge_type, position);
+  return position >= log.get_start() && is_loggable_position(store, edge_type, position);
 }
 
 void ListPartials::append_write(Store& store, const RowLayout& layout, RowSpan row,
@@ -163,27 +170,33 @@ void ListPartials::record_removal(Store& store, const RowLayout& layout, RowSpan
 
 bool ListPartials::free_unused_memory(const Store& store, WorkBudget& budget) {
   const UndoPosition usable_start = std::max(log.get_start(), store.epochs.front().end);
+  const UndoPosition pinned_position = store.partials.find_pinned_position(store);
   UndoPosition needed_start = kNever;
   claim.expire_claim(store.epochs.front().timestamp);
   std::erase_if(tile_sets_, [&](const std::unique_ptr<TileSet>& tile_set) {
     tile_set->claim.expire_claim(store.epochs.front().timestamp);
     const UndoPosition position = tile_set->next_change.position;
-    if (position < usable_start) {
+    const bool is_unusable = position < usable_start && !tile_set->is_at_position(pinned_position);
+    if (is_unusable) {
       discard_tiles(*tile_set);
     } else {
       needed_start = std::min(needed_start, position);
     }
-    return position < usable_start;
+    return is_unusable;
   });
   if (retained_epoch_ >= store.epochs.front().epoch) {
     needed_start = usable_start;
   } else if (tile_sets_.empty()) {
     dead_row_finder = {};
   } else {
-    needed_start = std::min(needed_start, find_recent_start(store));
+    needed_start = std::min({needed_start, find_recent_start(store), pinned_position});
   }
   for (const auto& tile_set : tile_sets_) tile_set->versions.trim_versions(log.get_start());
-  const bool is_trimmed = log.trim_changes(needed_start, max_log_bytes_, budget);
+  const bool may_exceed_limit = store.partials.has_spare_memory(store, claim.get_state());
+  const bool is_trimmed =
+      log.trim_changes(needed_start, pinned_position, max_log_bytes_, budget) &&
+      log.trim_changes(needed_start, kNever,
+                       max_log_bytes_ * (may_exceed_limit ? kPinnedLogFactor : 1), budget);
   trimmed_byte_count_ = log.get_byte_count();
   while (!garbage_.empty() && garbage_.back().free_tiles(budget)) garbage_.pop_back();
   return is_trimmed && garbage_.empty();

@@ -14,6 +14,11 @@ namespace epochgraph::graph_internal {
 
 // The tiles of the scans that have the same folder key and, apart from time windows, filters.
 struct TileSet {
+  // True if a read of the epoch that ends at `end` needs no logged change.
+  bool is_at_position(UndoPosition end) const {
+    return !is_updating && epoch_end == end && next_change == ChangeId{end};
+  }
+
   std::string key;
   TileTree tree;
   TileVersions versions;
@@ -53,6 +58,8 @@ class ListPartials {
   void record_read(const Store& store, const AdjacencyList& list);
   // Starts the log, and keeps all that fits in it until the horizon passes the applied epoch.
   void retain_log(const Store& store);
+  // True if only its size can prevent a log from having the changes from `position` on.
+  static bool is_loggable_position(const Store& store, EdgeTypeId edge_type, UndoPosition position);
   // True if the log has all changes of the list's rows from `position` on, once `dead_row_finder`
   // has completed it.
   bool has_changes_from(const Store& store, EdgeTypeId edge_type, UndoPosition position) const;

@@ -1,5 +1,7 @@
 #include "graph/partials/partial_cache.h"
 
+#include <algorithm>
+
 #include "graph/partials/list_partials.h"
 #include "graph/partials/step_lock.h"
 #include "graph/store.h"
@@ -47,6 +49,12 @@ bool PartialCache::has_spare_memory(const Store& store, CacheClaim::State state)
   const std::size_t share = std::max<std::size_t>(store.arena.get_used_bytes() / 2, kMinCacheBytes);
   const std::size_t claimed_bytes = byte_count - std::min(byte_count, get_unclaimed_byte_count());
   return byte_count < limit_.get_max_bytes(state, share, claimed_bytes);
+}
+
+UndoPosition PartialCache::find_pinned_position(const Store& store) const {
+  const auto state = std::ranges::lower_bound(
+      store.epochs, pinned_epoch_.load(std::memory_order_relaxed), {}, &EpochState::epoch);
+  return state != store.epochs.end() ? state->end : kNever;
 }
 
 ListPartials* PartialCache::find_logged_list(const ListId& list_id) {

@@ -41,15 +41,19 @@ class PartialCache {
   UndoPosition get_log_start(const UndoLog& log) const {
     return std::max(log.get_end(), last_write_position_ + 1);
   }
-  // Any thread may call these three.
+  // Any thread may call these four.
   void limit_growth(std::uint64_t byte_count, std::uint64_t claimed_byte_count) {
     limit_.limit_growth(get_byte_count(), byte_count, claimed_byte_count);
   }
+  // See Partition::pin_cache_epoch.
+  void pin_epoch(Epoch epoch) { pinned_epoch_.store(epoch, std::memory_order_relaxed); }
   std::uint64_t allocate_id() const { return ++last_id_; }
   // See Partition::take_changed_incarnations.
   std::set<UndoPosition> take_changed_incarnations();
   // False if reads must build no further tile for an entry in `state`.
   bool has_spare_memory(const Store& store, CacheClaim::State state) const;
+  // The end of the first retained epoch from the pinned one on, or kNever.
+  UndoPosition find_pinned_position(const Store& store) const;
 
   // Called before `row` replaces `old_row`, which is empty for an insert. `death` is the position
   // of the tombstone that has deleted `old_row`, or kNever.
@@ -92,6 +96,7 @@ class PartialCache {
   mutable std::atomic<std::int64_t> byte_count_ = 0;
   mutable std::atomic<std::int64_t> unclaimed_byte_count_ = 0;
   CacheLimit limit_;
+  std::atomic<Epoch> pinned_epoch_ = Epoch(UINT64_MAX);
   mutable std::atomic<std::uint64_t> last_id_ = 0;
   std::mutex changed_mutex_;  // Guards `changed_incarnations_`.
   std::set<UndoPosition> changed_incarnations_;

@@ -71,13 +71,14 @@ bool RowChangeLog::visit_changes(const ChangeId& begin, UndoPosition end,
   return true;
 }
 
-bool RowChangeLog::trim_changes(UndoPosition min_start, std::size_t max_byte_count,
-                                WorkBudget& budget) {
+bool RowChangeLog::trim_changes(UndoPosition min_start, UndoPosition max_start,
+                                std::size_t max_byte_count, WorkBudget& budget) {
   start_ = std::max(start_, min_start);
   for (; !is_empty(); charge_work(budget, kFreeCost)) {
     const bool is_write = deaths_.empty() || (!writes_.empty() && writes_[0] < *deaths_.begin());
     const RowChange& oldest = is_write ? writes_.front() : *deaths_.begin();
-    if (oldest.id.position >= start_ && byte_count_ <= max_byte_count) break;
+    const bool is_excess = byte_count_ > max_byte_count && oldest.id.position < max_start;
+    if (oldest.id.position >= start_ && !is_excess) break;
     if (budget <= 0) return false;
     start_ = std::max(start_, oldest.id.position + 1);
     byte_count_ -= measure_change(oldest);

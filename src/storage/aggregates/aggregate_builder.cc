@@ -21,6 +21,9 @@ constexpr int kMaxRunCount = 8;
 // A search repeats after this multiple of its duration, if the replica has changed.
 constexpr int kSearchPauseFactor = 100;
 constexpr Duration kCheckInterval = 1s;
+// The pin of Partition::pin_cache_epoch follows the closed epoch by one to two such intervals, in
+// which the aggregates can apply the changes of a stall that has ended.
+constexpr Duration kPinInterval = 1s;
 constexpr Duration kWarningInterval = 1min;
 // The aggregates of a query outside of the stored sets are kept this long after its last use.
 constexpr Duration kObservedDuration = 10min;
@@ -173,8 +176,17 @@ void AggregateBuilder::schedule_jobs() {
   start_jobs();
 }
 
+void AggregateBuilder::pin_closed_epoch(ReplicaState& state, Replica& replica,
+                                        const AggregateSchedule::Clock& clock) {
+  if (clock.time < state.next_pin_time) return;
+  state.next_pin_time = clock.time + kPinInterval;
+  replica.get_partition().pin_cache_epoch(state.next_pinned_epoch.value_or(clock.read_epoch));
+  state.next_pinned_epoch = clock.read_epoch;
+}
+
 void AggregateBuilder::schedule_replica(const StatePtr& state, Replica& replica) {
   const AggregateSchedule::Clock clock = read_clock(replica);
+  pin_closed_epoch(*state, replica, clock);
   const bool has_spare_memory = context_.memory_guard.get_spare_bytes() > 0;
   state->schedule.expire_observed_tasks(has_spare_memory ? clock.time : MonotonicTime::max());
   if (state->removal_count != demand_.get_removal_count()) {

@@ -43,6 +43,8 @@ class AggregateBuilder {
     Epoch searched_catalog_version;
     MonotonicTime next_check_time;
     MonotonicTime next_search_time;  // For new records.
+    std::optional<Epoch> next_pinned_epoch;
+    MonotonicTime next_pin_time;
   };
   using StatePtr = std::shared_ptr<ReplicaState>;
   struct Job {
@@ -74,6 +76,8 @@ class AggregateBuilder {
   AggregateSchedule::Clock read_clock(const Replica& replica) const;
 
   void schedule_jobs();
+  static void pin_closed_epoch(ReplicaState& state, Replica& replica,
+                               const AggregateSchedule::Clock& clock);
   void schedule_replica(const StatePtr& state, Replica& replica);
   // Returns true if the caller must start a search, which it records.
   bool begin_search(ReplicaState& state, const Replica& replica) const;
