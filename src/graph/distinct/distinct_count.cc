@@ -129,8 +129,9 @@ class CountStep {
     const SlidingWindowCache& cache = read_.store.sliding_windows;
     const auto [window, max_byte_count] = cache.find_window(read_);
     if (!window) return SlidingWindow::Outcome::kFailed;
-    return window->count_keys({read_, count_.excluded_keys, max_byte_count, count_.move_count},
-                              budget, result);
+    return window->count_keys(
+        {read_, count_.excluded_keys, max_byte_count, count_.move_count, count_.fork_distance},
+        budget, result);
   }
 
   void slide_window() {

@@ -41,7 +41,9 @@ struct DistinctCount {
   // The rows that match the scan but are excluded, and their keys.
   std::vector<graph_internal::EdgeKey> excluded_rows;
   graph_internal::DistinctKeys excluded_keys;
-  int move_count = 0;  // See SlidingWindow::Request.
+  // For these two, see SlidingWindow::Request.
+  int move_count = 0;
+  std::uint64_t fork_distance = 0;
   graph_internal::EdgeKey position = graph_internal::kMinEdgeKey;
   WorkBudget scan_work = 0;
   graph_internal::DistinctCounter counter;

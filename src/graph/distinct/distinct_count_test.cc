@@ -179,6 +179,8 @@ class DistinctCountTest : public testing::Test {
   }
 
   void write_random_edge();
+  // Commits an epoch with about `count` random changes of the edges of create_hub(`degree`).
+  void commit_hub_changes(std::int64_t degree, int count);
   void change_catalog(int round);
   void check_changing_hub(EdgeIds ids);
 
@@ -443,6 +445,120 @@ TEST_F(DistinctCountTest, ReadOlderThanTheHistoryScans) {
     read.finish_count(100);
     EXPECT_EQ(read.count.source, epoch == old_epoch ? Source::kScan : Source::kSlidingWindow);
   }
+}
+
+void DistinctCountTest::commit_hub_changes(std::int64_t degree, int count) {
+  for (; count > 0; count -= 2) {
+    const std::int64_t number = draw_below(degree) + degree;
+    const std::int64_t neighbor = number % (degree / 2);
+    if (draw_below(5) == 0) {
+      write_edge(Operation::kDeleteEdge, number, neighbor);
+      continue;
+    }
+    write_edge(Operation::kUpsertEdge, number, neighbor,
+               {{kAt, Scalar::make_timestamp(timestamp_ - draw_below(5 * degree))},
+                {kAmount, Scalar::make_float(static_cast<double>(draw_below(degree)))},
+                {kDeclined, Scalar::make_bool(draw_below(2) == 0)}});
+    if (draw_below(100) == 0) delete_node(kNeighborLabel, draw_below(degree / 2));
+  }
+  commit_epoch(50);
+}
+
+// The log of such a list holds about 8,000 changes without a pin, and 64,000 with one.
+constexpr std::int64_t kStalledHubDegree = 20'000;
+
+TEST_F(DistinctCountTest, ReadsAlternateBetweenTheClosedAndMuchNewerEpochs) {
+  create_hub(kStalledHubDegree);
+  const std::vector<Feature> features{
+      {.max_age_ms = 80'000, .min_age_ms = 5000, .filters = {is_declined_}},
+      {.max_age_ms = 80'000, .property = kAmount, .has_condition = true}};
+  const auto make_excluding_read = [&](const Feature& feature, Epoch epoch) {
+    Read read = make_read(get_owner(), epoch, feature);
+    for (auto count = draw_below(4); count > 0; --count)
+      read.exclusions.push_back({.id = make_edge_id(draw_below(2 * kStalledHubDegree))});
+    return read;
+  };
+  for (int stall = 0; stall < 2; ++stall) {
+    const Epoch closed_epoch = epoch_;
+    for (const Feature& feature : features) make_read(get_owner(), epoch_, feature).run_build({});
+    get_owner().pin_cache_epoch(closed_epoch);
+    get_owner().advance_horizon(closed_epoch);
+    for (int round = 0; round < 10 && !HasFailure(); ++round) {
+      SCOPED_TRACE(round);
+      for (auto count = 1 + draw_below(8); count > 0; --count)
+        commit_hub_changes(kStalledHubDegree, static_cast<int>(draw_below(3)) * 700);
+      get_owner().run_maintenance_step(50'000);
+      const Feature& feature = features[round % 2];
+      // A read between the two stays suspended while others move the window.
+      const auto age = static_cast<std::uint64_t>(draw_below(epoch_.value - closed_epoch.value));
+      Read suspended = make_excluding_read(feature, epoch_ - age);
+      suspended.advance_count(1 + draw_below(2000));
+      for (const Epoch epoch : {epoch_, closed_epoch, epoch_}) {
+        Read read = make_excluding_read(feature, epoch);
+        read.finish_count(1 + draw_below(3000));
+        EXPECT_EQ(read.count.source, Source::kSlidingWindow);
+      }
+      suspended.finish_count(1 + draw_below(3000));
+      EXPECT_EQ(suspended.count.source, Source::kSlidingWindow);
+      make_read(get_owner(), closed_epoch, feature).run_build({.may_create = false});
+    }
+  }
+}
+
+TEST_F(DistinctCountTest, NewerReadLeavesNoWorkToTheReadsOfTheClosedEpoch) {
+  create_hub(kStalledHubDegree);
+  const Feature feature{.filters = {is_declined_}};
+  const Epoch closed_epoch = epoch_;
+  make_read(get_owner(), closed_epoch, feature).run_build({});
+  get_owner().pin_cache_epoch(closed_epoch);
+  for (int count = 0; count < 20; ++count) commit_hub_changes(kStalledHubDegree, 2000);
+  for (const Epoch epoch : {epoch_, closed_epoch}) run_read(feature, epoch);
+  commit_hub_changes(kStalledHubDegree, 2000);
+  EXPECT_LT(run_read(feature, epoch_).work, 50'000);
+  std::vector<std::jthread> threads;
+  for (const Epoch epoch : {closed_epoch, closed_epoch, epoch_}) {
+    threads.emplace_back([&, epoch] {
+      for (int count = 0; count < 3; ++count) run_read(feature, epoch);
+    });
+  }
+  threads.clear();
+  for (const Epoch epoch : {closed_epoch, epoch_}) EXPECT_LT(run_read(feature, epoch).work, 200);
+
+  // The fork is freed once the log lacks its epoch.
+  const std::uint64_t forked_bytes = get_owner().get_statistics().sliding_window_bytes;
+  get_owner().advance_horizon(epoch_);
+  EXPECT_LT(run_read(feature, epoch_).work, 200);
+  EXPECT_LT(get_owner().get_statistics().sliding_window_bytes, forked_bytes);
+}
+
+TEST_F(DistinctCountTest, ForkWithoutMemoryLeavesTheWindow) {
+  create_hub(kStalledHubDegree);
+  const Feature feature{.filters = {is_declined_}};
+  const Epoch closed_epoch = epoch_;
+  make_read(get_owner(), closed_epoch, feature).run_build({});
+  get_owner().pin_cache_epoch(closed_epoch);
+  for (int count = 0; count < 20; ++count) commit_hub_changes(kStalledHubDegree, 2000);
+  for (int count = 0; count < 2; ++count) run_read(feature, epoch_);
+  get_owner().limit_cache_growth(1000);
+  Read read = make_read(get_owner(), closed_epoch, feature);
+  read.finish_count(100);
+  EXPECT_EQ(read.count.source, Source::kScan);
+  EXPECT_LT(run_read(feature, epoch_).work, 200);
+}
+
+TEST_F(DistinctCountTest, WindowAtTheClosedEpochOutlastsTheBoundedLog) {
+  create_hub(kStalledHubDegree);
+  const Feature feature{.filters = {is_declined_}};
+  const Epoch closed_epoch = epoch_;
+  make_read(get_owner(), closed_epoch, feature).run_build({});
+  get_owner().pin_cache_epoch(closed_epoch);
+  for (int round = 0; round < 8; ++round) {
+    commit_hub_changes(kStalledHubDegree, 25'000);
+    EXPECT_LT(run_read(feature, closed_epoch).work, 200);
+    EXPECT_LT(get_owner().get_cache_bytes(), 10U << 20);
+  }
+  EXPECT_EQ(run_read(feature, closed_epoch + 1).count.source, Source::kScan);
+  for (const Epoch epoch : {epoch_, closed_epoch}) run_read(feature, epoch);
 }
 
 TEST_F(DistinctCountTest, LimitsAndReleasesTheMemoryOfWindows) {

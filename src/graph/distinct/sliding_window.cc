@@ -12,10 +12,12 @@
 namespace epochgraph::graph_internal {
 namespace {
 
-// Bounds one step forward, unless a single epoch has more. A longer step back fails.
+// Bounds one step, unless a single epoch has more. A longer way back is left to the fork.
 constexpr std::size_t kMaxStepChangeCount = 8192;
 // That of a BackgroundBuild, for which the writer and the list's other readers should not wait.
 constexpr std::size_t kMaxBackgroundStepChangeCount = 256;
+// That of the fork, whose updates are slower, and delay the reads of newer epochs.
+constexpr std::size_t kMaxForkStepChangeCount = 1024;
 constexpr WorkBudget kDecodeCost = 8;
 // A usual shift completes in one step whatever the budget, so no other read can undo it.
 constexpr WorkBudget kMinShiftWork = 500;
@@ -37,10 +39,9 @@ ListPartials& find_partials(const DistinctRead& read) {
   return read.store.partials.find_or_add_list({read.record, read.scan.list});
 }
 
-// The position of the change that follows those of one step in [begin, end), or kNever.
-UndoPosition find_step_limit(const RowChangeLog& log, UndoPosition begin, UndoPosition end) {
-  const std::size_t max_count =
-      thread_background_build != nullptr ? kMaxBackgroundStepChangeCount : kMaxStepChangeCount;
+// The position of the change that follows the first `max_count` in [begin, end), or kNever.
+UndoPosition find_step_limit(const RowChangeLog& log, UndoPosition begin, UndoPosition end,
+                             std::size_t max_count) {
   UndoPosition limit = kNever;
   std::size_t count = 0;
   log.visit_changes({begin}, end, [&](const RowChange& change) {
@@ -48,6 +49,27 @@ UndoPosition find_step_limit(const RowChangeLog& log, UndoPosition begin, UndoPo
     return limit == kNever;
   });
   return limit;
+}
+
+// The epoch to which one step of at most `max_count` changes, or of one epoch, leads from `epoch`
+// toward that of `read`.
+const EpochState& find_step_target(const DistinctRead& read, const RowChangeLog& log, Epoch epoch,
+                                   UndoPosition position, std::size_t max_count) {
+  const auto [begin, end] = std::minmax(position, read.state.end);
+  const UndoPosition limit = find_step_limit(log, begin, end, max_count);
+  if (limit == kNever) return read.state;
+  const auto& epochs = read.store.epochs;
+  if (epoch < read.state.epoch)
+    return *std::ranges::upper_bound(epochs, limit, {}, &EpochState::end);
+  // The log can only be visited forward, so the search doubles its distance.
+  const std::ptrdiff_t index = find_epoch_index(read.store, epoch);
+  const std::ptrdiff_t max_distance = index - find_epoch_index(read.store, read.state.epoch);
+  std::ptrdiff_t distance = 1;
+  while (2 * distance < max_distance &&
+         find_step_limit(log, epochs[index - 2 * distance].end, end, max_count) == kNever) {
+    distance *= 2;
+  }
+  return distance < max_distance ? epochs[index - distance] : read.state;
 }
 
 // These two require the lock of `partials`.
@@ -105,6 +127,10 @@ auto SlidingWindow::count_keys(const Request& request, WorkBudget& budget, std::
     return Outcome::kSuspended;
   }
   const bool lacks_changes = current_ && !can_reach(current_->end);
+  if (fork_ &&
+      !(has_changes_from(read, partials, fork_->version.end) && fork_->version.is_retained(read))) {
+    fork_.reset();
+  }
   log_lock.unlock();
   if (std::exchange(is_moving_, true) || lacks_changes) clear_multiset();
   const std::size_t initial_byte_count = get_byte_count();
@@ -119,16 +145,11 @@ auto SlidingWindow::count_keys(const Request& request, WorkBudget& budget, std::
   // A BackgroundBuild may leave the window at another epoch or other bounds than those of
   // `excluded_keys`, and needs no result.
   if (outcome == Outcome::kCounted && build == nullptr) {
-    GRAPH_CHECK(current_->epoch == read.state.epoch, "a window at epoch {} has counted epoch {}",
-                current_->epoch, read.state.epoch);
-    multiset_.change_counts(request.excluded_keys, -1);
-    result = multiset_.get_distinct_count();
-    multiset_.change_counts(request.excluded_keys, 1);
+    result = count_distinct_keys(request);
     warming_schedule_.record_read(read.store, read.scan.node, read.list);
   }
   update_byte_count();
-  if (get_byte_count() > initial_byte_count)
-    check_growth(get_byte_count() - initial_byte_count, request.max_byte_count);
+  check_growth(initial_byte_count, request.max_byte_count);
   is_moving_ = false;
   if (build != nullptr) {
     build->is_stored = is_built();
@@ -137,44 +158,106 @@ auto SlidingWindow::count_keys(const Request& request, WorkBudget& budget, std::
   return outcome;
 }
 
-void SlidingWindow::check_growth(std::size_t growth_bytes, std::size_t max_byte_count) {
+std::uint64_t SlidingWindow::count_distinct_keys(const Request& request) {
+  const Epoch epoch = request.read.state.epoch;
+  if (current_->epoch == epoch) {
+    multiset_.change_counts(request.excluded_keys, -1);
+    const std::uint64_t count = multiset_.get_distinct_count();
+    multiset_.change_counts(request.excluded_keys, 1);
+    return count;
+  }
+  GRAPH_CHECK(fork_ && fork_->version.epoch == epoch, "a window at epoch {} has counted epoch {}",
+              current_->epoch, epoch);
+  fork_->multiset.change_counts(multiset_, request.excluded_keys, -1);
+  const std::uint64_t count = fork_->multiset.get_distinct_count();
+  fork_->multiset.change_counts(multiset_, request.excluded_keys, 1);
+  return count;
+}
+
+void SlidingWindow::check_growth(std::size_t initial_byte_count, std::size_t max_byte_count) {
+  if (get_byte_count() <= initial_byte_count) return;
+  const auto require_memory = [&] { require_spare_memory(get_byte_count() - initial_byte_count); };
+  if (fork_) {
+    if (get_byte_count() <= max_byte_count && catch_error(require_memory)) return;
+    fork_.reset();
+    update_byte_count();
+    if (get_byte_count() <= initial_byte_count) return;
+  }
   absl::Cleanup report_shortage = report_cache_memory_shortage;
-  require_spare_memory(growth_bytes);
+  require_memory();
   if (get_byte_count() <= max_byte_count) return std::move(report_shortage).Cancel();
   is_oversized_ = true;
   abandon_window();
 }
 
+bool SlidingWindow::Version::is_retained(const DistinctRead& read) const {
+  return graph_internal::is_retained(read, epoch, window) &&
+         std::ranges::all_of(pending_scans, [&](const PendingScan& scan) {
+           return graph_internal::is_retained(read, epoch, scan.times.range);
+         });
+}
+
+std::uint64_t SlidingWindow::Version::measure_distance(const DistinctRead& read) const {
+  return std::max(end, read.state.end) - std::min(end, read.state.end);
+}
+
 auto SlidingWindow::move_to_read(const Request& request, WorkBudget& budget) -> Outcome {
   const DistinctRead& read = request.read;
-  const auto is_scan_retained = [&](const PendingScan& scan) {
-    return is_retained(read, current_->epoch, scan.times.range);
-  };
-  if (!current_ || !is_retained(read, current_->epoch, current_->window) ||
-      !std::ranges::all_of(pending_scans_, is_scan_retained)) {
+  if (!current_ || !current_->is_retained(read)) {
     if (++request.move_count > kMaxMoveCount) return Outcome::kFailed;
     begin_build(read);
   }
-  if (!run_pending_scans(read, budget)) return Outcome::kSuspended;
+  if (!run_pending_scans(*current_, read, budget)) return Outcome::kSuspended;
+  if (current_->epoch <= read.state.epoch) return move_version(*current_, request, budget);
   // A BackgroundBuild never moves the window back from where a query has left it.
-  const bool is_background = thread_background_build != nullptr;
-  if (is_background && current_->epoch > read.state.epoch) return Outcome::kCounted;
-  if (current_->epoch > read.state.epoch && ++request.move_count > kMaxMoveCount)
-    return Outcome::kFailed;
-  while (current_->epoch != read.state.epoch) {
-    if (const Outcome outcome = replay_changes(read, budget); outcome != Outcome::kCounted)
-      return outcome;
-    if (budget <= 0 && current_->epoch != read.state.epoch) return Outcome::kSuspended;
+  if (thread_background_build != nullptr) return Outcome::kCounted;
+  ListPartials& partials = find_partials(read);
+  std::unique_lock lock = partials.lock_for_step(budget);
+  if (!lock) return Outcome::kSuspended;
+  const bool uses_fork = select_fork(read, partials.log);
+  lock.unlock();
+  if (!uses_fork) {
+    if (++request.move_count > kMaxMoveCount) return Outcome::kFailed;
+    return move_version(*current_, request, budget);
   }
-  if (is_background && read.window.range.min <= current_->window.min &&
-      read.window.range.max <= current_->window.max) {
+  Version& version = fork_->version;
+  if (version.measure_distance(read) > request.fork_distance &&
+      ++request.move_count > kMaxMoveCount) {
+    return Outcome::kFailed;
+  }
+  const Outcome outcome = run_pending_scans(version, read, budget)
+                              ? move_version(version, request, budget)
+                              : Outcome::kSuspended;
+  request.fork_distance = version.measure_distance(read);
+  return outcome;
+}
+
+bool SlidingWindow::select_fork(const DistinctRead& read, const RowChangeLog& log) {
+  if (fork_ && fork_->version.measure_distance(read) <= current_->measure_distance(read))
+    return true;
+  if (find_step_limit(log, read.state.end, current_->end, kMaxStepChangeCount) == kNever)
+    return false;
+  fork_ = {*current_, KeyMultisetFork(multiset_)};
+  return true;
+}
+
+auto SlidingWindow::move_version(Version& version, const Request& request, WorkBudget& budget)
+    -> Outcome {
+  const DistinctRead& read = request.read;
+  while (version.epoch != read.state.epoch) {
+    if (const Outcome outcome = replay_changes(version, read, budget); outcome != Outcome::kCounted)
+      return outcome;
+    if (budget <= 0 && version.epoch != read.state.epoch) return Outcome::kSuspended;
+  }
+  if (thread_background_build != nullptr && read.window.range.min <= version.window.min &&
+      read.window.range.max <= version.window.max) {
     return Outcome::kCounted;
   }
   if (++request.move_count > kMaxMoveCount) return Outcome::kFailed;
-  begin_shift(read);
+  begin_shift(version, read);
   const WorkBudget extra_budget = std::max(budget, kMinShiftWork) - budget;
   budget += extra_budget;
-  const bool is_done = run_pending_scans(read, budget);
+  const bool is_done = run_pending_scans(version, read, budget);
   budget -= extra_budget;
   return is_done ? Outcome::kCounted : Outcome::kSuspended;
 }
@@ -183,7 +266,7 @@ void SlidingWindow::clear_multiset() {
   phase_ = Phase::kRecording;
   multiset_ = {};
   current_.reset();
-  pending_scans_.clear();
+  fork_.reset();
   keys_ = {};
   removed_keys_ = {};
 }
@@ -197,47 +280,49 @@ void SlidingWindow::abandon_window() {
 void SlidingWindow::begin_build(const DistinctRead& read) {
   clear_multiset();
   phase_ = Phase::kBuilding;
-  current_ = {read.state.epoch, read.state.end, read.window.range};
-  pending_scans_.push_back({read.window, 1});
+  current_ = {read.state.epoch, read.state.end, read.window.range, {{read.window, 1}}};
 }
 
-void SlidingWindow::begin_shift(const DistinctRead& read) {
+void SlidingWindow::begin_shift(Version& version, const DistinctRead& read) {
   // Scans the times in `range` that are not in `other`.
   const auto add_scans = [&](const CellRange& range, const CellRange& other, int difference) {
     const auto add_scan = [&](const CellRange& bounds) {
-      pending_scans_.push_back({{read.window.column, intersect_ranges(range, bounds)}, difference});
+      version.pending_scans.push_back(
+          {{read.window.column, intersect_ranges(range, bounds)}, difference});
     };
     if (range.min < other.min) add_scan({kMinCell, other.min - 1});
     if (range.max > other.max) add_scan({other.max + 1, kMaxCell});
   };
-  add_scans(read.window.range, current_->window, 1);
-  add_scans(current_->window, read.window.range, -1);
-  current_->window = read.window.range;
+  add_scans(read.window.range, version.window, 1);
+  add_scans(version.window, read.window.range, -1);
+  version.window = read.window.range;
 }
 
-bool SlidingWindow::run_pending_scans(const DistinctRead& read, WorkBudget& budget) {
-  if (pending_scans_.empty()) return true;
-  const EpochState& state = current_->epoch == read.state.epoch
+bool SlidingWindow::run_pending_scans(Version& version, const DistinctRead& read,
+                                      WorkBudget& budget) {
+  if (version.pending_scans.empty()) return true;
+  const EpochState& state = version.epoch == read.state.epoch
                                 ? read.state
-                                : read.store.epochs[find_epoch_index(read.store, current_->epoch)];
+                                : read.store.epochs[find_epoch_index(read.store, version.epoch)];
   do {
-    PendingScan& scan = pending_scans_.back();
+    PendingScan& scan = version.pending_scans.back();
     EdgeScanner scanner(read.store, state, read.record, shape_.get_scan());
     scanner.replace_time_filter(scan.times);
     const bool is_done = read.collect_keys(scanner, scan.position, budget, keys_);
-    commit_keys(keys_, scan.difference, budget);
-    if (is_done) pending_scans_.pop_back();
-  } while (!pending_scans_.empty() && budget > 0);
-  if (!pending_scans_.empty()) return false;
+    commit_keys(version, keys_, scan.difference, budget);
+    if (is_done) version.pending_scans.pop_back();
+  } while (!version.pending_scans.empty() && budget > 0);
+  if (!version.pending_scans.empty()) return false;
   phase_ = Phase::kBuilt;
   return true;
 }
 
-auto SlidingWindow::replay_changes(const DistinctRead& read, WorkBudget& budget) -> Outcome {
+auto SlidingWindow::replay_changes(Version& version, const DistinctRead& read, WorkBudget& budget)
+    -> Outcome {
   ListPartials& partials = find_partials(read);
   std::unique_lock lock = partials.lock_for_step(budget);
   if (!lock) return Outcome::kSuspended;
-  const auto [begin, end] = std::minmax(current_->end, read.state.end);
+  const auto [begin, end] = std::minmax(version.end, read.state.end);
   // Another reader may have trimmed the log since count_keys tested it.
   if (!has_changes_from(read, partials, begin)) return Outcome::kFailed;
   // Each call makes progress, whatever the caller has spent already.
@@ -247,20 +332,20 @@ auto SlidingWindow::replay_changes(const DistinctRead& read, WorkBudget& budget)
       read.store, {read.record, read.scan.list}, read.list.tree, end, partials.log, budget);
   budget -= extra_budget;
   if (!is_complete) return Outcome::kSuspended;
-  const bool is_forward = current_->epoch < read.state.epoch;
-  const UndoPosition limit = find_step_limit(partials.log, begin, end);
-  if (limit != kNever && !is_forward) return Outcome::kFailed;
+  const bool is_forward = version.epoch < read.state.epoch;
+  std::size_t max_count = is_fork(version) ? kMaxForkStepChangeCount : kMaxStepChangeCount;
+  if (thread_background_build != nullptr) max_count = kMaxBackgroundStepChangeCount;
   const EpochState& target =
-      limit == kNever ? read.state
-                      : *std::ranges::upper_bound(read.store.epochs, limit, {}, &EpochState::end);
+      find_step_target(read, partials.log, version.epoch, version.end, max_count);
+  const auto [step_begin, step_end] = std::minmax(version.end, target.end);
 
   EdgeScanner scanner(read.store, read.state, read.record, shape_.get_scan());
-  scanner.replace_time_filter({read.window.column, current_->window, read.window.accepts_null});
+  scanner.replace_time_filter({read.window.column, version.window, read.window.accepts_null});
   EdgeRow row;
-  partials.log.visit_changes({begin}, is_forward ? target.end : end, [&](const RowChange& change) {
+  partials.log.visit_changes({step_begin}, step_end, [&](const RowChange& change) {
     charge_work(budget, 1);
     warming_schedule_.count_change();
-    if (change.id.key.has_time() && !current_->window.contains(change.id.key.time)) return true;
+    if (change.id.key.has_time() && !version.window.contains(change.id.key.time)) return true;
     charge_work(budget, kDecodeCost + compute_byte_cost(change.encoded_row.size()));
     change.decode_row(row);
     const EdgeRowView view{&read.get_layout(), read.scan.list.neighbor_label, nullptr, 0, row};
@@ -272,22 +357,30 @@ auto SlidingWindow::replay_changes(const DistinctRead& read, WorkBudget& budget)
   });
   lock.unlock();
   // In this order, no count becomes negative.
-  commit_keys(keys_, 1, budget);
-  commit_keys(removed_keys_, -1, budget);
-  current_->epoch = target.epoch;
-  current_->end = target.end;
+  commit_keys(version, keys_, 1, budget);
+  commit_keys(version, removed_keys_, -1, budget);
+  version.epoch = target.epoch;
+  version.end = target.end;
   return Outcome::kCounted;
 }
 
-void SlidingWindow::commit_keys(DistinctKeys& keys, std::int32_t difference, WorkBudget& budget) {
-  charge_work(budget, KeyMultiset::kUpdateCost * std::ssize(keys));
-  multiset_.change_counts(keys, difference);
+void SlidingWindow::commit_keys(const Version& version, DistinctKeys& keys, std::int32_t difference,
+                                WorkBudget& budget) {
+  if (fork_) charge_work(budget, KeyMultisetFork::kUpdateCost * std::ssize(keys));
+  if (is_fork(version)) {
+    fork_->multiset.change_counts(multiset_, keys, difference);
+  } else {
+    charge_work(budget, KeyMultiset::kUpdateCost * std::ssize(keys));
+    multiset_.change_counts(keys, difference);
+    if (fork_) fork_->multiset.record_base_change(keys, difference);
+  }
   keys.clear();
 }
 
 void SlidingWindow::update_byte_count() {
   const std::size_t key_count = keys_.capacity() + removed_keys_.capacity();
-  byte_count_.store(multiset_.get_byte_count() + key_count * sizeof(DistinctKey),
+  const std::size_t fork_bytes = fork_ ? fork_->multiset.get_byte_count() : 0;
+  byte_count_.store(multiset_.get_byte_count() + fork_bytes + key_count * sizeof(DistinctKey),
                     std::memory_order_relaxed);
 }
 

@@ -1,6 +1,7 @@
 // The multiset of the keys of those rows of one list that pass a filter and are in a time window,
 // at one epoch. A read moves it to its own epoch and window, with the list's RowChangeLog, so its
-// cost follows the number of changed rows and not the length of the window. See
+// cost follows the number of changed rows and not the length of the window. The reads of a much
+// older epoch, such as the closed one in a stall, move a fork of the multiset instead. See
 // journal/design/sliding-distinct-counts.md. Threads: readers share the partition's latch, and
 // exclude each other with `mutex_`.
 #pragma once
@@ -8,11 +9,13 @@
 #include <atomic>
 #include <mutex>
 
-#include "graph/distinct/key_multiset.h"
+#include "graph/distinct/key_multiset_fork.h"
 #include "graph/distinct/window_shape.h"
 #include "graph/partials/warming_schedule.h"
 
 namespace epochgraph::graph_internal {
+
+class RowChangeLog;
 
 class SlidingWindow {
  public:
@@ -23,6 +26,8 @@ class SlidingWindow {
     std::size_t max_byte_count;
     // How often this count has moved the window. Other reads may move it back between two steps.
     int& move_count;
+    // Between the log positions of the fork and of the read, after this count's last step.
+    std::uint64_t& fork_distance;
   };
 
   // It serves the epochs from `first_epoch` on. The first count builds the multiset.
@@ -46,33 +51,51 @@ class SlidingWindow {
 
  private:
   enum class Phase : std::uint8_t { kRecording, kBuilding, kBuilt, kAbandoned };
-  // What the multiset holds.
-  struct Version {
-    Epoch epoch;
-    UndoPosition end;  // Of `epoch`.
-    CellRange window;
-  };
-  // Rows that must still enter or leave the multiset, for it to match `current_`.
+  // Rows that must still enter or leave the multiset, for it to match its Version.
   struct PendingScan {
     CellFilter times;
     std::int32_t difference;
     EdgeKey position = kMinEdgeKey;
   };
+  // What the multiset or its fork holds.
+  struct Version {
+    // True if the sweep has purged no row that it has or must scan.
+    bool is_retained(const DistinctRead& read) const;
+    std::uint64_t measure_distance(const DistinctRead& read) const;
 
+    Epoch epoch;
+    UndoPosition end;  // Of `epoch`.
+    CellRange window;
+    std::vector<PendingScan> pending_scans;
+  };
+  struct Fork {
+    Version version;
+    KeyMultisetFork multiset;
+  };
+
+  // After kCounted for a query, `current_` has the read's epoch and window, or else the fork has.
   Outcome move_to_read(const Request& request, WorkBudget& budget);
+  // Returns true if the read must use the fork, which it may then have replaced.
+  bool select_fork(const DistinctRead& read, const RowChangeLog& log);
+  // In all functions, `version` is `current_` or that of `fork_`.
+  Outcome move_version(Version& version, const Request& request, WorkBudget& budget);
+  bool is_fork(const Version& version) const { return fork_ && &version == &fork_->version; }
+  std::uint64_t count_distinct_keys(const Request& request);
   void clear_multiset();
   void abandon_window();
   void begin_build(const DistinctRead& read);
-  void begin_shift(const DistinctRead& read);
+  static void begin_shift(Version& version, const DistinctRead& read);
   // Returns true if none is left.
-  bool run_pending_scans(const DistinctRead& read, WorkBudget& budget);
+  bool run_pending_scans(Version& version, const DistinctRead& read, WorkBudget& budget);
   // Moves by some epochs toward that of the read. kCounted means that it has made progress.
-  Outcome replay_changes(const DistinctRead& read, WorkBudget& budget);
+  Outcome replay_changes(Version& version, const DistinctRead& read, WorkBudget& budget);
   // Updates the count of each of `keys`, and empties that.
-  void commit_keys(DistinctKeys& keys, std::int32_t difference, WorkBudget& budget);
+  void commit_keys(const Version& version, DistinctKeys& keys, std::int32_t difference,
+                   WorkBudget& budget);
   void update_byte_count();
-  // Abandons the window if it exceeds `max_byte_count`. Throws if the process lacks the memory.
-  void check_growth(std::size_t growth_bytes, std::size_t max_byte_count);
+  // Frees the fork, and then abandons the window, if it has grown beyond `max_byte_count`. Throws
+  // if the process lacks the memory.
+  void check_growth(std::size_t initial_byte_count, std::size_t max_byte_count);
 
   const WindowShape shape_;
   const Epoch first_epoch_;
@@ -86,7 +109,7 @@ class SlidingWindow {
   WarmingSchedule warming_schedule_;
   std::set<std::uint16_t> dependencies_;  // See EdgeCondition::dependencies.
   std::optional<Version> current_;
-  std::vector<PendingScan> pending_scans_;
+  std::optional<Fork> fork_;
   DistinctKeys keys_;
   DistinctKeys removed_keys_;
 };

@@ -194,7 +194,8 @@ class FoldingScan {
     };
     if (!has_changes_from(read_.state.end)) {
       return tile_set.is_at_position(read_.state.end) &&
-             ListPartials::is_loggable_position(read_.store, list_id_.key.edge_type, read_.state.end);
+             ListPartials::is_loggable_position(read_.store, list_id_.key.edge_type,
+                                                read_.state.end);
     }
     if (tile_set.is_updating || !has_changes_from(tile_set.next_change.position)) {
       partials_.discard_tiles(tile_set);

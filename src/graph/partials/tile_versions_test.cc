@@ -148,6 +148,50 @@ TEST_P(TileVersionsTest, ReachesADistantEpochInShortStepsAndOnlyOnce) {
   EXPECT_EQ(folded_count_, 1);
 }
 
+TEST_P(TileVersionsTest, ReadsAlternateBetweenThePinnedAndMuchNewerEpochs) {
+  create_list(kLongListLength);
+  advance_tiles(3);
+  const Epoch closed_epoch = partition_.get_applied_epoch();
+  partition_.pin_cache_epoch(closed_epoch);
+  for (int round = 0; round < 10; ++round) {
+    write_random_changes(3000);
+    delete_node(1 + draw_below(kNeighborCount));
+    timestamp_ += 1000;
+    for (const Epoch epoch : {commit_epoch(), closed_epoch}) count_evaluations(epoch);
+    EXPECT_LT(count_evaluations(closed_epoch), 1000);
+    partition_.run_maintenance_step(2000);
+  }
+  EXPECT_EQ(folded_count_, 2 + 3 * 10);
+
+  // The log shrinks once the pin has followed.
+  const std::uint64_t pinned_bytes = partition_.get_cache_bytes();
+  partition_.pin_cache_epoch(partition_.get_applied_epoch());
+  for (int count = 0; count < 50; ++count) partition_.advance_horizon(closed_epoch);
+  EXPECT_LT(partition_.get_cache_bytes(), pinned_bytes / 2);
+}
+
+TEST_P(TileVersionsTest, TilesAtThePinnedEpochOutlastALogWithoutMemory) {
+  create_list(kLongListLength);
+  advance_tiles(3);
+  const Epoch closed_epoch = partition_.get_applied_epoch();
+  partition_.pin_cache_epoch(closed_epoch);
+  partition_.limit_cache_growth(0);
+  folded_count_ = 0;
+  for (int round = 0; round < 10; ++round) {
+    write_random_changes(4000);
+    delete_node(1 + draw_below(kNeighborCount));
+    commit_epoch();
+    partition_.run_maintenance_step(2000);
+    count_evaluations(closed_epoch);
+    EXPECT_LT(partition_.get_cache_bytes(), 3U << 20);
+  }
+  EXPECT_EQ(folded_count_, 10);
+  count_evaluations(closed_epoch + 1);
+  EXPECT_EQ(folded_count_, 10);
+  partition_.limit_cache_growth(UINT64_MAX);
+  for (const Epoch epoch : {partition_.get_applied_epoch(), closed_epoch}) count_evaluations(epoch);
+}
+
 TEST_P(TileVersionsTest, WiderWindowSeesADeletedEdgeThatNoTileCovers) {
   create_list(20'000);
   write_edge(8000, kOutlierTime - 8000);
