@@ -1,7 +1,6 @@
 """Scans of a hub that stored aggregates should avoid, or that idle cores should shorten."""
 
 import os
-import re
 import signal
 import time
 from pathlib import Path
@@ -11,6 +10,7 @@ import pytest
 from harness.client import Client, wait_until
 from harness.cluster import Cluster
 from harness.events import upsert_edge
+from harness.hub_stalls import stall_other_partition, wait_for_bounded_row
 from harness.markers import expect_bug, require_fix
 
 EDGE_COUNT = 50_000
@@ -53,19 +53,6 @@ def store_queries(client: Client, queries: list[str]) -> None:
     client.send_request("PUT", "/v1/query-sets/hub?timeout_ms=50000", query_set).get_success_body()
 
 
-def list_nodes_by_record_count(client: Client) -> list[str]:
-    """In descending order, so the hub's storage node comes first."""
-    pattern = r'^epochgraph_replica_applied_records_total{.*node="(\w+)".*} (\S+)$'
-
-    def fetch_samples() -> list[tuple[str, str]]:
-        text = client.send_request("GET", "/metrics?scope=cluster").get_success_body()
-        samples = re.findall(pattern, text, re.MULTILINE)
-        return samples if len(samples) == 2 else []
-
-    samples = wait_until(fetch_samples, "metrics of both storage nodes")
-    return [node_id for node_id, _ in sorted(samples, key=lambda sample: -float(sample[1]))]
-
-
 def read_cpu_seconds(pid: int) -> float:
     fields = Path(f"/proc/{pid}/stat").read_text().rpartition(")")[2].split()
     return (int(fields[11]) + int(fields[12])) / os.sysconf("SC_CLK_TCK")
@@ -96,10 +83,7 @@ def test_stored_query_does_not_scan_a_hub_after_a_restart_in_a_stall(start_small
     cluster = start_small_cluster(partitions=2, storage_nodes=2)
     client = load_hub(cluster)
     store_queries(client, [SUM_QUERY])
-    hub_id, other_id = list_nodes_by_record_count(client)
-    cluster.signal_nodes([other_id], signal.SIGSTOP)
-    try:
-        wait_until(lambda: client.post_query("RETURN 1").body["age_ms"] > 1000, "stall")
+    with stall_other_partition(cluster, client) as hub_id:
         client.post_events(
             "late", make_payments(range(EDGE_COUNT, EDGE_COUNT + 100)), 1, wait="accepted"
         ).get_success_body()
@@ -111,10 +95,29 @@ def test_stored_query_does_not_scan_a_hub_after_a_restart_in_a_stall(start_small
             and client.fetch_metric("storage_unbuilt_aggregates") == [0],
             "build on the restarted node",
         )
-        is_scanned = is_hub_scanned(client, SUM_QUERY)
-    finally:
-        cluster.signal_nodes([other_id], signal.SIGCONT)
-    require_fix(not is_scanned)
+        require_fix(not is_hub_scanned(client, SUM_QUERY))
+
+
+@expect_bug("CRASH-520")
+def test_stored_query_does_not_scan_a_hub_after_a_bounded_read_in_a_long_stall(
+    start_small_cluster,
+) -> None:
+    """The hub's log of changes holds at most 256 bytes per edge, and a change takes 120."""
+    cluster = start_small_cluster(partitions=2, storage_nodes=2)
+    client = load_hub(cluster)
+    store_queries(client, [SUM_QUERY])
+    with stall_other_partition(cluster, client):
+        assert not is_hub_scanned(client, SUM_QUERY)
+        for amount in range(1, 4):
+            events = [
+                upsert_edge("PAID", ("Card", each), ("Merchant", 1), amount=amount)
+                for each in range(EDGE_COUNT)
+            ]
+            first_seq = (amount - 1) * EDGE_COUNT + 1
+            client.post_events("late", events, first_seq, wait="accepted").get_success_body()
+        wait_for_bounded_row(cluster, SUM_QUERY, {}, [3 * EDGE_COUNT])
+        profile_query(client, SUM_QUERY)  # It would count the changes that it reverts as edges.
+        require_fix(not is_hub_scanned(client, SUM_QUERY))
 
 
 @expect_bug("CRASH-114")

@@ -464,7 +464,7 @@ void DistinctCountTest::commit_hub_changes(std::int64_t degree, int count) {
   commit_epoch(50);
 }
 
-// The log of such a list holds about 8,000 changes without a pin, and 64,000 with one.
+// The log of such a list holds about 5,000 changes without a pin, and 40,000 with one.
 constexpr std::int64_t kStalledHubDegree = 20'000;
 
 TEST_F(DistinctCountTest, ReadsAlternateBetweenTheClosedAndMuchNewerEpochs) {

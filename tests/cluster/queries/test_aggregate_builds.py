@@ -11,6 +11,7 @@ import pytest
 from harness.client import Client, wait_until
 from harness.cluster import Cluster, run_command
 from harness.events import upsert_edge
+from harness.hub_stalls import stall_other_partition, wait_for_bounded_row
 from harness.memory_limits import read_memory_bytes, set_memory_limit, skip_under_sanitizer
 
 EDGE_COUNT = 20_000
@@ -68,14 +69,18 @@ def get_past_time_ms() -> int:
     return int(time.time() * 1000) - 3_600_000
 
 
-def append_payments(client: Client, edge_ids: range, amount: int = 2) -> None:
+def make_payments(edge_ids: range, amount: int = 2) -> list[dict]:
     start_ms = get_past_time_ms()
-    client.append_events(
+    return [
         upsert_edge(
             "PAID", ("Card", each), ("Merchant", 1), each, at=start_ms + each, amount=amount
         )
         for each in edge_ids
-    )
+    ]
+
+
+def append_payments(client: Client, edge_ids: range, amount: int = 2) -> None:
+    client.append_events(make_payments(edge_ids, amount))
 
 
 def put_query_set(client: Client, queries: list[str]) -> None:
@@ -204,6 +209,32 @@ def test_paused_replica_delays_neither_a_set_nor_a_gateway(start_hub_cluster) ->
         wait_until_ready(cluster.create_client())
     finally:
         cluster.signal_nodes(paused_ids, signal.SIGCONT)
+
+
+@pytest.mark.parametrize("has_bounded_reads", [False, True])
+def test_default_reads_stay_warm_in_a_stall(start_hub_cluster, has_bounded_reads: bool) -> None:
+    """The hub receives more changes than its log holds without a stall."""
+    cluster = start_hub_cluster(retention_ms=60_000, partitions=2, storage_nodes=2)
+    client = cluster.create_client()
+    queries = [SUM_QUERY, DISTINCT_QUERY]
+    put_query_set(client, queries)
+    with stall_other_partition(cluster, client):
+        for count in (EDGE_COUNT, 2 * EDGE_COUNT):
+            events = make_payments(range(count, count + EDGE_COUNT))
+            first_seq = count - EDGE_COUNT + 1
+            client.post_events("late", events, first_seq, wait="accepted").get_success_body()
+            total_count = count + EDGE_COUNT
+            # This query has no stored aggregate to move.
+            last_query = f"{HUB} WHERE p.id = {total_count - 1} RETURN p.amount"
+            wait_for_bounded_row(cluster, last_query, PARAMETERS, [2])
+            if has_bounded_reads:
+                wait_for_bounded_row(cluster, SUM_QUERY, PARAMETERS, [2 * total_count])
+                wait_for_bounded_row(cluster, DISTINCT_QUERY, PARAMETERS, [total_count])
+                # The first read back counts the changes that it reverts as edges.
+                for query in queries:
+                    assert profile_query(client, query)[0] == RESULTS[query], query
+            for query in queries:
+                assert profile_query(client, query) == (RESULTS[query], False), query
 
 
 def test_upserts_stop_before_the_aggregates_of_a_hub_are_discarded(start_hub_cluster) -> None:
