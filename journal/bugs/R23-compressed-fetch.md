@@ -5,8 +5,8 @@
 
 **Cause.** librdkafka tests its queue limits only before a fetch, and then decompresses all batches of the response. Its queue also counts only the values, not keys or headers.
 
-**Fix.** `scripts/install-librdkafka` changes the source. A partition's result ends after the compressed batch that reaches its share of the queue, or 1 MiB
-if that is more; librdkafka fetches the rest again, as after a truncated response. A record counts with its whole size.
+**Fix.** `scripts/install-librdkafka` changes the source. A partition's result ends after the compressed batch that reaches its share of the queue, or 256 KiB
+([1 MiB at first](CRASH-466-second-client-of-a-source.md)) if that is more; librdkafka fetches the rest again, as after a truncated response. A record counts with its whole size.
 
 **Rejected.** `receive.message.max.bytes` bounds the compressed response and each zstd batch, but not their sum. A fetch size that follows the measured ratio fails when the ratio changes.
 

@@ -67,6 +67,8 @@ constexpr std::size_t kMaxPartitionFetchBytes = std::size_t{1} << 20;
 // Totals over all partitions. librdkafka applies these properties to each partition's queue.
 constexpr auto kDefaultQueueLimits = std::to_array<std::pair<std::string_view, std::size_t>>(
     {{"queued.min.messages", 500'000}, {"queued.max.messages.kbytes", 98'304}});
+// The fetching client, and the one that verifies its gaps. Each has queues with those limits.
+constexpr std::size_t kPrefetchingClientCount = 2;
 
 Status validate_property(const std::string& name, const std::string& value) {
   const auto* fixed = std::ranges::find(kFixedProperties, name, &Property::first);
@@ -140,10 +142,11 @@ std::size_t limit_default_queue_bytes(ClientProperties& properties, std::size_t 
   std::string& value = properties[std::string(name)];
   std::uint32_t kibibytes = 0;
   if (!absl::SimpleAtoi(value, &kibibytes)) {
-    kibibytes = static_cast<std::uint32_t>(std::min(default_kibibytes, max_bytes >> 10));
+    const std::size_t max_client_bytes = max_bytes / kPrefetchingClientCount;
+    kibibytes = static_cast<std::uint32_t>(std::min(default_kibibytes, max_client_bytes >> 10));
     value = std::to_string(kibibytes);
   }
-  return std::size_t{kibibytes} << 10;
+  return (std::size_t{kibibytes} << 10) * kPrefetchingClientCount;
 }
 
 bool divide_queue_limits(ClientProperties& properties, std::size_t partition_count,

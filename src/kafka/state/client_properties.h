@@ -29,8 +29,9 @@ bool is_secret_property(std::string_view name);
 // The defaults, overridden by the source's properties, and the properties that are fixed.
 ClientProperties build_client_properties(const SourceDefinition& definition);
 
-// Lowers the default of queued.max.messages.kbytes to `max_bytes`. Returns the resulting size of
-// all queues, which is that of `properties` if they set one.
+// Lowers the default of queued.max.messages.kbytes until the queues of the fetching client and of
+// the one that verifies gaps fit `max_bytes`. Returns the resulting size of all those queues, which
+// follows from `properties` if they set a size.
 std::size_t limit_default_queue_bytes(ClientProperties& properties, std::size_t max_bytes);
 
 }  // namespace epochgraph

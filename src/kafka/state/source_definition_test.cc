@@ -113,6 +113,14 @@ TEST(ClientPropertiesTest, OneFetchOfEveryPartitionIsSmall) {
             std::stoi(properties.at("socket.timeout.ms")));
 }
 
+TEST(SourceRecordsTest, QueuesOfBothClientsAreReserved) {
+  ClientProperties properties;
+  EXPECT_EQ(limit_default_queue_bytes(properties, 32 << 20), 32 << 20);
+  EXPECT_EQ(properties.at("queued.max.messages.kbytes"), "16384");
+  properties["queued.max.messages.kbytes"] = "1024";
+  EXPECT_EQ(limit_default_queue_bytes(properties, 32 << 20), 2 << 20);
+}
+
 TEST(SourceRecordsTest, DefinitionHasItsGoldenBytes) {
   const SourceDefinition definition = *parse_with_fields(
       R"("start": {"0": 5}, "on_invalid": "skip", "tombstones": "ignore", "node_deletes": "final",)"

@@ -13,6 +13,8 @@ from harness.memory_limits import (
     skip_under_sanitizer,
 )
 from harness.scripted_broker import (
+    PRODUCER_ID,
+    TRANSACTIONAL,
     PartitionLog,
     ScriptedBroker,
     compute_crc32c,
@@ -26,9 +28,11 @@ PADDING = b" " * (512 << 10)
 FETCH_KIBIBYTES = [16, 32, 64, 128, 256, 512, 1024]
 
 
-def make_compressed_log(key: bytes, value: bytes) -> PartitionLog:
+def make_compressed_log(key: bytes, value: bytes, is_transactional: bool = False) -> PartitionLog:
     record = bytes(3) + pack_varint(len(key)) + key + pack_varint(len(value)) + value + bytes(1)
-    body = pack_fields("hiqqqhii", GZIP_ATTRIBUTE, 0, 0, 0, -1, 0, 0, 1)
+    attributes = GZIP_ATTRIBUTE | TRANSACTIONAL * is_transactional
+    producer_id = PRODUCER_ID if is_transactional else -1
+    body = pack_fields("hiqqqhii", attributes, 0, 0, 0, producer_id, 0, 0, 1)
     body += gzip.compress(pack_varint(len(record)) + record)
     tail = pack_fields("iibI", len(body) + 9, 0, 2, compute_crc32c(body)) + body
     return PartitionLog([pack_fields("q", offset) + tail for offset in range(BATCH_COUNT)])
@@ -51,6 +55,26 @@ def test_fetch_is_decompressed_only_up_to_the_queue_limit(
         source.put_definition(properties={"queued.max.messages.kbytes": "8192"})
         source.wait_for_offsets([BATCH_COUNT])
     assert read_memory_bytes(pid, "VmHWM") - start_bytes < 200 << 20
+
+
+def test_transactional_backlog_stays_within_the_queue_limits(start_cluster) -> None:
+    """A second client reads all partitions again for their commit markers (CRASH-466)."""
+    partition_count, transaction_count, transaction_size = 64, 8, 16
+    cluster = start_cluster(partitions=1, replicas=1, storage_nodes=1, sequencers=1, gateways=1)
+    pid = cluster.get_nodes("gateway")[0]["pid"]
+    skip_under_sanitizer(pid)
+    start_bytes = read_memory_bytes(pid, "VmHWM")
+    batches = make_compressed_log(b"k", b"[]" + b" " * (16 << 10), is_transactional=True).batches
+    log = PartitionLog()
+    for _ in range(transaction_count):
+        log.batches += batches[len(log.batches) :][:transaction_size]
+        log.append_transaction([])
+    with ScriptedBroker("orders") as broker:
+        broker.partitions += [log] * partition_count
+        source = Source(cluster.create_client(), "orders", broker.brokers)
+        source.put_definition(properties={"queued.max.messages.kbytes": "8192"})
+        source.wait_for_offsets([len(log.batches)] * partition_count)
+    assert read_memory_bytes(pid, "VmHWM") - start_bytes < 140 << 20
 
 
 def test_fetch_size_follows_the_decompressed_part(start_cluster) -> None:
