@@ -8,4 +8,5 @@ So this may be a regression: the old behavior did not run at those rates on this
 **Cause.** Not found. It is not load shedding alone, because 30% failed without it. At that rate 36 of 180 gateways stayed withdrawn, and a sample of 13 servers had one core idle while their workers waited in the run queue for as long as they ran.
 Withdrawal, the choice of replicas and forwarding all concentrate work, and each should be switched off at that rate next.
 
-**Status.** Open. No fix was tried, and no test shows it.
+**Status.** Open. No fix was tried. It has no test, since it was seen once, on 180 machines, and has no known mechanism that a small cluster could show.
+Any small cluster throttles queries at some rate, so such a test would fail for another reason.

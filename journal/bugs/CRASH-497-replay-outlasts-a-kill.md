@@ -9,4 +9,5 @@ With `retention_ms` 5,000 it took up to 5.3 s, and one of six outages failed. R3
 
 **No fix was attempted.** It needs checkpoints above the horizon, which changes their format, and the bug was found within the last hour of the round.
 
-**Test.** `OUTAGES=7 scripts/check-recovery DIRECTORY streams.kill-partition` fails. CI has no expected failure, since the check needs a CPU of its own for minutes.
+**Test.** `OUTAGES=7 scripts/check-recovery DIRECTORY streams.kill-partition` fails. That needs a CPU of its own for minutes.
+In CI, the expected failure `test_replay_is_bounded_within_the_retention` counts the replay instead: 2 MiB of updates are replayed although `checkpoint_max_wal_bytes` is 128 KiB. With `retention_ms` 500 it passes.

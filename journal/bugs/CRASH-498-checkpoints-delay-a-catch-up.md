@@ -11,5 +11,8 @@ The run with 82 s also caught up about a tenth below its measured capacity outsi
 The 20 s in which the check measures the capacity had no checkpoint. In the run with the highest measured capacity, a round made 29 reads fail within 6 s without any outage.
 
 **No fix was attempted.** A round could wait while its replica lags, but it holds back the horizon and bounds the WAL. That needs tests under overload and full disks, for which the round had no time left.
+By a reading of the code, that signal would also miss the measured case: a source's backlog stays in Kafka, so its replicas hardly lag while it catches up.
 
-**Test.** `OUTAGES=20 scripts/check-recovery DIRECTORY kafka.pause-partition` fails. CI has no expected failure, since the check needs a CPU of its own for minutes.
+**Test.** `OUTAGES=20 scripts/check-recovery DIRECTORY kafka.pause-partition` fails, but needs a CPU of its own for minutes.
+In CI, the expected failure `test_catch_up_precedes_an_optional_checkpoint` shows that a lagging replica writes a checkpoint of an epoch within its backlog, with a WAL far below `checkpoint_max_wal_bytes`.
+It is not strict, since the periodic check of the WAL has to run during the catch-up. It does not measure the delay, or cover a backlog in Kafka.

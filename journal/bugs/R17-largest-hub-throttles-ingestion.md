@@ -8,4 +8,5 @@
 
 **Suggested fix.** Split a hub by the time that its updates take.
 
-**Test.** None.
+**Test.** None, since the cause is unknown, and only three sites at that rate have shown it. A small cluster that is overloaded until it throttles would show its capacity, not this bug, so none was run.
+The probable cause, [CRASH-104](CRASH-104-hub-scans-starve-ingestion.md), has its own journal entry.

@@ -23,3 +23,6 @@ A segment holds 8.7 million of these messages. At 250,000/s that is 35 s of load
 A sync of 364 ms already exceeds `election_timeout_ms`. [Earlier runs](../design/runs-cluster-version-4.md) had that stall without any fault. It is inferred, not shown, that the original stall was this one.
 
 **No change.** The manual already says to give brokers their own disks. [The recovery check](../design/recovery-check.md) kills and pauses a broker under load.
+
+**Test.** None, since a small cluster does not show it. A preloaded library blocked `fdatasync` in all three sequencers for 0.4, 1 and 3 s, twice each, with one request in flight.
+Each acknowledgement came within 10 ms of the block's end, and the leader stayed the same. That wait is required for durability. The longer stall needs the load, or has another cause.

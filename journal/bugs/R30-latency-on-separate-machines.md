@@ -8,4 +8,4 @@
 
 **Suggested fix.** None yet; it takes quieter hosts to learn more.
 
-**Test.** None.
+**Test.** None, since only separate machines with oversubscribed hosts show it, and no count stands for it. A p99 on CI's loaded machine would measure that machine, so no small run was made.

@@ -8,4 +8,5 @@
 
 **Suggested fix.** Incremental checkpoints.
 
-**Test.** None.
+**Test.** The expected failure `test_replay_does_not_grow_with_the_replica` shows the longer WAL: a replica with 8 MiB of values replays over twice its `checkpoint_max_wal_bytes` of 128 KiB, all below the horizon.
+With `checkpoint_max_write_ratio` 0 it passes. Only the large scale shows the time of the checkpoint's load.
