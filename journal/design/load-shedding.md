@@ -12,11 +12,12 @@ Closed loops on six workers showed the limit: 24 checkouts in flight gave 84 to 
 By Little's law, the mean latency is the number of unfinished statements over the throughput, wherever they wait. `LoadShedder` refuses a request while that quotient exceeds a tenth of its timeout.
 It needs no signal from storage and no change of a message, and the refusal is decided before the JSON is parsed.
 
-The same rule would strangle a cluster on a slow network, as two earlier controllers did. So it has three guards:
+The same rule would strangle a cluster on a slow network, as two earlier controllers did. So it has four guards:
 
 | Guard | Rule |
 | --- | --- |
 | It never causes the first failure | It starts after three consecutive windows of 100 ms whose mean latency exceeds an eighth of the timeout, and in which 1 request in 64 was refused or timed out. Timeouts count only if most statements are slow. The last window must have two failures. |
+| It ignores pauses | A window with a [gap between answers](../bugs/PROMISE-454-shedding-under-a-cpu-quota.md), as under a CPU quota, neither starts nor keeps the limit, unless an eighth of the statements time out. |
 | It keeps the throughput | The limit falls by 40% per window, and rises by 20% while the throughput is below 80% of that at its start. In its first 500 ms it also falls while most statements time out. It is never below 96 statements. Six more rises than falls lift it, and such a trial is repeated after 0, 1, 3, ... 31 s. |
 | It ends with the overload | It also rises if under an eighth of the requests are refused, or fewer than find the worker almost idle. A [probe](../bugs/CRASH-300-shedding-outlasts-a-fault.md) lifts it if the servers are not saturated. |
 

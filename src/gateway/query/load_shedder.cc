@@ -1,6 +1,7 @@
 #include "gateway/query/load_shedder.h"
 
 #include <algorithm>
+#include <utility>
 
 namespace epochgraph {
 namespace {
@@ -15,6 +16,10 @@ constexpr Duration kMinWindowDuration = 100ms;
 constexpr double kMinWindowArrivalCount = 16;
 // A longer window contains a stall or a pause in the load.
 constexpr Duration kMaxWindowDuration = 400ms;
+// A gap in which no statement ends makes a window bursty if it exceeds the target latency and this
+// many mean intervals between admitted requests, unless this share of the statements time out.
+constexpr double kBurstGapIntervalCount = 12;
+constexpr double kMaxBurstTimeoutRatio = 1.0 / 8;
 // The limit applies after this many consecutive slow windows with this share of failures.
 constexpr int kActivationWindowCount = 3;
 constexpr double kActivationFailureRatio = 1.0 / 64;
@@ -46,6 +51,9 @@ constexpr double kSaturatedThroughputRatio = 1.5;
 
 double count_seconds(Duration duration) { return std::chrono::duration<double>(duration).count(); }
 
+// Deadline timers fire slightly early.
+bool has_timed_out(Duration elapsed, Duration timeout) { return elapsed > timeout - timeout / 16; }
+
 }  // namespace
 
 LoadShedder::LoadShedder(std::int64_t max_concurrent_count)
@@ -55,6 +63,13 @@ double LoadShedder::Window::compute_failure_ratio() const {
   // Unless most statements are slow, a timeout is due to the statement itself.
   return refusal_count / arrival_count +
          (2 * slow_count > execution_count ? timeout_count / execution_count : 0);
+}
+
+bool LoadShedder::Window::is_steady(Duration duration) const {
+  const bool is_bursty =
+      max_gap * (arrival_count - refusal_count) > kBurstGapIntervalCount * duration &&
+      timeout_count + stalled_timeout_count < kMaxBurstTimeoutRatio * execution_count;
+  return duration <= kMaxWindowDuration && !is_bursty;
 }
 
 double LoadShedder::compute_limit(Duration timeout) const {
@@ -78,12 +93,19 @@ void LoadShedder::record_arrival(std::int64_t statement_count, Duration timeout,
   }
 }
 
-void LoadShedder::record_execution(Duration elapsed, Duration timeout) {
+void LoadShedder::record_execution(Duration elapsed, Duration timeout, MonotonicTime now) {
+  const Duration gap = now - std::exchange(execution_time_, now);
+  // A longer gap has ended its own window, and must not delay the activation by another.
+  if (gap > kTargetLatencyRatio * timeout && gap <= kMaxWindowDuration)
+    window_.max_gap = std::max(window_.max_gap, gap);
   ++window_.execution_count;
   window_.latency_sum += count_seconds(elapsed);
   if (elapsed > timeout / 4) ++window_.slow_count;
-  // Deadline timers fire slightly early.
-  if (elapsed > timeout - timeout / 16) ++window_.timeout_count;
+  if (has_timed_out(elapsed, timeout)) ++window_.timeout_count;
+}
+
+void LoadShedder::record_stalled_execution(Duration elapsed, Duration timeout) {
+  if (has_timed_out(elapsed, timeout)) ++window_.stalled_timeout_count;
 }
 
 void LoadShedder::finish_window(MonotonicTime now) {
@@ -95,7 +117,7 @@ void LoadShedder::finish_window(MonotonicTime now) {
       window_.required_throughput_sum / window_.arrival_count > kSlowLatencyRatio * throughput;
   if (duration > kMaxWindowDuration) probe_window_count_.reset();
   if (!is_active_) {
-    update_activation(is_slow, throughput, now);
+    update_activation(is_slow && window_.is_steady(duration), throughput, now);
   } else if (probe_window_count_) {
     update_probe(throughput, now);
   } else {
@@ -152,7 +174,7 @@ void LoadShedder::update_limit(bool is_slow, double throughput, MonotonicTime no
       window_.refusal_count >
       std::max(kMinRefusalRatio * window_.arrival_count, window_.idle_arrival_count);
   const Duration duration = now - window_.start_time;
-  const bool is_overloaded = is_slow || (has_many_refusals && duration <= kMaxWindowDuration);
+  const bool is_overloaded = (is_slow || has_many_refusals) && window_.is_steady(duration);
   // At first, statements from before the limit time out. That loss of throughput is not its effect.
   const bool has_initial_timeouts = now - activation_time_ < kInitialTimeoutDuration &&
                                     2 * window_.timeout_count > window_.execution_count;

@@ -32,7 +32,9 @@ class LoadShedder {
   void record_arrival(std::int64_t statement_count, Duration timeout, bool is_refused,
                       MonotonicTime now);
   // A statement that had `timeout` has ended or timed out, `elapsed` after it was queued.
-  void record_execution(Duration elapsed, Duration timeout);
+  void record_execution(Duration elapsed, Duration timeout, MonotonicTime now);
+  // The same for a statement that has stopped counting as unfinished, at a silent partition.
+  void record_stalled_execution(Duration elapsed, Duration timeout);
 
  private:
   struct Window {
@@ -40,6 +42,9 @@ class LoadShedder {
     double get_mean_latency() const { return latency_sum / std::max(execution_count, 1.0); }
     // The share of the requests that were refused, plus that of the statements that timed out.
     double compute_failure_ratio() const;
+    // False after a stall or a pause in the load, and for bursts that are answered in time. A CPU
+    // quota on the gateway or on storage causes one in each period, which a limit would refuse.
+    bool is_steady(Duration duration) const;
 
     MonotonicTime start_time;
     double arrival_count = 0;
@@ -53,6 +58,8 @@ class LoadShedder {
     double latency_sum = 0;  // In seconds.
     double slow_count = 0;
     double timeout_count = 0;
+    double stalled_timeout_count = 0;
+    Duration max_gap{};  // Between the ends of two statements, if above the target latency.
   };
 
   double compute_limit(Duration timeout) const;
@@ -64,6 +71,7 @@ class LoadShedder {
 
   const double efficient_limit_;
   Window window_;
+  MonotonicTime execution_time_;  // The end of the last statement.
   bool is_active_ = false;
   double throughput_ = 0;  // Statements per second; a moving average.
 

@@ -23,19 +23,43 @@ class LoadShedderTest : public testing::Test {
  protected:
   RunCounts run_load(double request_rate, Duration duration) {
     RunCounts counts;
+    send_requests(request_rate, duration, counts);
+    return counts;
+  }
+
+  void send_requests(double request_rate, Duration duration, RunCounts& counts) {
     for (const MonotonicTime end_time = now + duration; now < end_time;) {
       now += draw_interval(request_rate);
-      for (; !latencies.empty() && latencies.begin()->first <= now;
-           latencies.erase(latencies.begin())) {
-        for (int index = 0; index < statements_per_request; ++index)
-          shedder.record_execution(latencies.begin()->second, kTimeout);
-      }
       send_request(counts);
+    }
+  }
+
+  // As under a CPU quota: the gateway stops for `pause` in each period of 100 ms, and then receives
+  // the requests of the pause together.
+  RunCounts run_throttled_load(double request_rate, Duration pause, int period_count) {
+    RunCounts counts;
+    for (int index = 0; index < period_count; ++index) {
+      resume_time = now += pause;
+      for (Duration offset = draw_interval(request_rate); offset < pause;
+           offset += draw_interval(request_rate)) {
+        send_request(counts);
+      }
+      send_requests(request_rate, 100ms - pause, counts);
     }
     return counts;
   }
 
+  void finish_requests() {
+    for (; !latencies.empty() && latencies.begin()->first <= now;
+         latencies.erase(latencies.begin())) {
+      const MonotonicTime end_time = std::max(latencies.begin()->first, resume_time);
+      for (int index = 0; index < statements_per_request; ++index)
+        shedder.record_execution(latencies.begin()->second, kTimeout, end_time);
+    }
+  }
+
   void send_request(RunCounts& counts) {
+    finish_requests();
     const std::int64_t statement_count = std::ssize(latencies) * statements_per_request;
     const bool is_shed = shedder.is_limit_exceeded(statement_count, kTimeout);
     const bool is_refused = is_shed || idle_time - now > max_queue_delay;
@@ -66,6 +90,7 @@ class LoadShedderTest : public testing::Test {
   std::mt19937_64 random{1};
   MonotonicTime now{1h};
   MonotonicTime idle_time;
+  MonotonicTime resume_time;                         // The end of the gateway's last pause.
   std::multimap<MonotonicTime, Duration> latencies;  // By end time.
 };
 
@@ -134,6 +159,50 @@ TEST_P(SeededLoadShedderTest, BurstsAndStallsDoNotActivateTheLimit) {
     EXPECT_EQ(run_load(capacity / 2, 500ms).shed_count, 0);
     idle_time = now + 100ms;
   }
+}
+
+TEST_P(SeededLoadShedderTest, CpuQuotaDoesNotActivateTheLimit) {
+  capacity = 1500;
+  max_queue_delay = 50ms;
+  for (const Duration pause : {30ms, 50ms, 80ms}) {
+    for (const double load_factor : {0.95, 1.2, 2.0}) {
+      EXPECT_EQ(run_throttled_load(load_factor * capacity, pause, 50).shed_count, 0)
+          << pause / 1ms << " ms, load factor " << load_factor;
+    }
+  }
+}
+
+TEST_P(SeededLoadShedderTest, StorageCpuQuotaDoesNotActivateTheLimit) {
+  capacity = 3000;
+  for (int period = 0; period < 50; ++period) {
+    idle_time = std::max(idle_time, now) + 50ms;
+    ASSERT_EQ(run_load(0.6 * capacity, 100ms).shed_count, 0) << "period " << period;
+  }
+}
+
+TEST_P(SeededLoadShedderTest, CpuQuotaLiftsTheLimit) {
+  capacity = 1500;
+  run_load(2 * capacity, 2s);
+  ASSERT_TRUE(shedder.is_active());
+  run_throttled_load(1.2 * capacity, 50ms, 10);
+  EXPECT_EQ(run_throttled_load(1.2 * capacity, 50ms, 50).shed_count, 0);
+}
+
+TEST_P(SeededLoadShedderTest, TimeoutsActivateTheLimitUnderCpuQuota) {
+  capacity = 1500;
+  max_queue_delay = 1h;
+  EXPECT_GT(run_throttled_load(2 * capacity, 30ms, 20).shed_count, 0);
+}
+
+TEST_P(SeededLoadShedderTest, StalledTimeoutsActivateTheLimitUnderCpuQuota) {
+  capacity = 1500;
+  double shed_count = 0;
+  for (int period = 0; period < 20; ++period) {
+    shed_count += run_throttled_load(2 * capacity, 30ms, 1).shed_count;
+    for (int index = 0; index < 100 * statements_per_request; ++index)
+      shedder.record_stalled_execution(kTimeout, kTimeout);
+  }
+  EXPECT_GT(shed_count, 0);
 }
 
 TEST_F(LoadShedderTest, SlowNetworkDoesNotActivateTheLimit) {

@@ -326,11 +326,13 @@ void StatementRunner::cancel_statement(std::uint64_t id) {
 }
 
 void StatementRunner::record_execution(const Run& run, MonotonicTime now) {
-  if (run.phase != Phase::kInteractive) return;
   const Duration timeout = run.task.deadline - run.queue_time;
+  const bool is_cheap = run.predicted_cost == CostClass::kCheap;
+  if (is_cheap && run.phase == Phase::kStalled)
+    load_shedder_.record_stalled_execution(now - run.queue_time, timeout);
+  if (run.phase != Phase::kInteractive) return;
   concurrency_limit_.record_execution(now - run.start_time, timeout, now);
-  if (run.predicted_cost == CostClass::kCheap)
-    load_shedder_.record_execution(now - run.queue_time, timeout);
+  if (is_cheap) load_shedder_.record_execution(now - run.queue_time, timeout, now);
 }
 
 void StatementRunner::cancel_reads(Run& run) {
