@@ -205,6 +205,7 @@ Some commit ids [no longer resolve](design/unreleased-work.md#commit-ids-that-no
 - [Tests that could not fail, and the disk space of CI](design/stricter-tests.md)
 - [A check of the fixes of sequencers and storage nodes](design/core-fixes-check.md)
 - [A check of the operator's tools before 0.3.1](design/check-of-the-tools-0.3.1.md)
+- [A check of the upgrade steps of 0.3.1](design/check-of-the-upgrade-steps-0.3.1.md)
 - [Recorded histories on separate machines](design/history-on-separate-machines.md)
 - [A check of the core before 0.3.1](design/check-of-the-core-0.3.1.md)
 - [A check of the clients and connectors before 0.3.1](design/check-of-the-connectors-0.3.1.md)
@@ -328,6 +329,7 @@ One entry for each bug: who found it, its cause, the fix and its test. The READM
 - [LOSS-472: an outdated replica counted as a source for a repair](bugs/LOSS-472-outdated-repair-source.md)
 - [LOSS-473: two sequencers that started in a read outage lost acknowledged commands](bugs/LOSS-473-unreadable-logs-elect-an-old-one.md)
 - [LOSS-475: `backup recover` omitted the query sets when reads failed](bugs/LOSS-475-recovery-skips-an-unreadable-log.md)
+- [LOSS-542: no upgrade step named the messages that WRONG-92's fix makes invalid](bugs/LOSS-542-missing-upgrade-step.md)
 - [WRONG-1: a deposed Kafka leader made stale data look fresh](bugs/WRONG-1-deposed-kafka-leader.md)
 - [WRONG-2: a gateway whose clocks stood still served old data as fresh](bugs/WRONG-2-frozen-gateway.md)
 - [WRONG-3: deleted nodes returned after a halt or an added partition](bugs/WRONG-3-node-deletes-after-halt.md)
@@ -471,6 +473,8 @@ One entry for each bug: who found it, its cause, the fix and its test. The READM
 - [WRONG-465: a source applied messages of aborted transactions](bugs/WRONG-465-aborted-messages.md)
 - [WRONG-515: a summed file added again after an import through a symbolic link](bugs/WRONG-515-summed-file-through-a-link.md)
 - [WRONG-516: a file from before its property's rule `sum` added again](bugs/WRONG-516-file-from-before-the-sum-rule.md)
+- [WRONG-540: an upgrade step's remedy changed a source's other ids](bugs/WRONG-540-remedy-changes-other-ids.md)
+- [WRONG-541: 0.3.0 restored a backup of cluster version 5, and misread it](bugs/WRONG-541-release-misreads-a-backup.md)
 - [CRASH-1: node deletes aborted every server, and again at each restart](bugs/CRASH-1-node-deletes-exhaust-memory.md)
 - [CRASH-2: deleting a hub while memory was short aborted all replicas](bugs/CRASH-2-hub-delete-exhausts-memory.md)
 - [CRASH-3: a schema change that added indexes aborted every server](bugs/CRASH-3-new-index-exhausts-memory.md)
@@ -623,6 +627,8 @@ One entry for each bug: who found it, its cause, the fix and its test. The READM
 - [CRASH-430: a source with a small queue never caught up with a compressed topic](bugs/CRASH-430-repeated-fetch.md)
 - [CRASH-431: a command of 0.3.0 was refused after an addition and a drop](bugs/CRASH-431-added-and-dropped-key-properties.md)
 - [CRASH-433: a source aborts gateways with a small `RLIMIT_DATA`](bugs/CRASH-433-thread-stacks-of-a-source.md)
+- [CRASH-450: a bounded read moves a window away from the default reads](bugs/CRASH-450-bounded-read-moves-the-window.md)
+- [CRASH-451: a long stall discards the aggregates of a busy hub](bugs/CRASH-451-long-stall-discards-aggregates.md)
 - [CRASH-452: one request with many lists ended a storage node](bugs/CRASH-452-many-lists-end-a-storage-node.md)
 - [CRASH-463: a command of 0.3.0 was refused after drops in two edge types](bugs/CRASH-463-drops-in-two-edge-types.md)
 - [CRASH-470: sequencers that started in a read outage never read their logs again](bugs/CRASH-470-unreadable-logs-are-not-reread.md)
@@ -632,6 +638,7 @@ One entry for each bug: who found it, its cause, the fix and its test. The READM
 - [CRASH-496: load shedding gave up during timeouts, and started after a short burst](bugs/CRASH-496-shedding-depends-on-chance.md)
 - [CRASH-497: after a kill of all replicas under load, the replay outlasts the recovery limit (open)](bugs/CRASH-497-replay-outlasts-a-kill.md)
 - [CRASH-498: checkpoints take the spare CPU time that a catch-up needs (open)](bugs/CRASH-498-checkpoints-delay-a-catch-up.md)
+- [CRASH-520: default reads scan after a bounded read in a very long stall](bugs/CRASH-520-bounded-read-after-the-log-limit.md)
 - [SEC-1: input after a TLS `close_notify` was buffered without a limit](bugs/SEC-1-input-after-close-notify.md)
 - [SEC-2: request headers alone made a gateway allocate gigabytes](bugs/SEC-2-declared-body-size.md)
 - [SEC-3: clients without a token blocked other clients](bugs/SEC-3-clients-without-a-token.md)

@@ -66,6 +66,7 @@ def step_decimal_ids(upgrade: Upgrade) -> Iterator[None]:
     topic.kafka.produce_messages(topic.name, 0, [make_decimal(10**18 + 1)])
     topic.message_count += 1
     topic.source.wait_for_state("halted", "rounded decimal")
+    topic.source.wait_for_state("halted", "also changes the source's other ids")
     topic.put_definition(legacy_ids=False)
     assert topic.apply_messages() == sorted([*ids, str(10**18 + 1)])
     new_topic = MappedTopic(upgrade, "NewDecimal", "toString(value.payload)")

@@ -179,7 +179,8 @@ Value convert_binary(const Node& node) {
         if (!node.type->legacy_scale) return convert_bytes(node.bytes);
         throw_error(kUnskippableCode,
                     "release 0.3.0 misread the scale of this decimal, so stored ids may differ; to "
-                    "read it correctly, set \"legacy_ids\" to false");
+                    "read it correctly, set \"legacy_ids\" to false, which also changes the "
+                    "source's other ids from decimals and times");
       }
       if (!node.type->decimal_scale)
         throw_error(kUnskippableCode, "the scale of a decimal in the Avro schema is no integer");

@@ -350,10 +350,11 @@ Value MessageMapper::evaluate_legacy_value(const MappedField& field) {
                                                                : ValuePrecision::kLegacyText);
   if (is_id && has_ambiguous_decimals() &&
       compare_for_ordering(value, evaluate_with(ValuePrecision::kRounded)) != 0) {
-    throw_error(kUnskippableCode,
-                "release 0.3.0 made this id from a rounded decimal, which can merge two elements; "
-                "set \"legacy_ids\" to false for exact ids, or apply toFloat() to the decimal for "
-                "the stored ones");
+    throw_error(
+        kUnskippableCode,
+        "release 0.3.0 made this id from a rounded decimal, which can merge two elements; "
+        "apply toFloat() to the decimal for the stored ids, or set \"legacy_ids\" to false "
+        "for exact ones, which also changes the source's other ids from decimals and times");
   }
   return value;
 }

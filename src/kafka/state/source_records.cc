@@ -51,10 +51,6 @@ Status read_record(const EpochTimeline& timeline, const std::string& key, Record
   return {};
 }
 
-std::string make_value_rules_key(std::string_view name) {
-  return fmt::format("source/value-rules/{}", name);
-}
-
 using Anchors = std::vector<std::optional<PartitionAnchor>>;
 
 }  // namespace
@@ -95,6 +91,10 @@ std::string make_binding_key(std::string_view name) {
 
 std::string make_caught_up_time_key(std::string_view name) {
   return fmt::format("source/caught-up-time/{}", name);
+}
+
+std::string make_value_rules_key(std::string_view name) {
+  return fmt::format("source/value-rules/{}", name);
 }
 
 std::string make_tombstone_retention_key(std::string_view name) {

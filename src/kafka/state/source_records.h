@@ -88,6 +88,7 @@ std::string make_definition_key(std::string_view name);
 std::string make_binding_key(std::string_view name);
 std::string make_caught_up_time_key(std::string_view name);
 std::string make_tombstone_retention_key(std::string_view name);
+std::string make_value_rules_key(std::string_view name);
 std::string make_anchor_key(std::string_view name, std::size_t partition);
 std::string make_stream_name(std::string_view name, std::size_t partition);
 

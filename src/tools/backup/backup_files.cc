@@ -15,6 +15,7 @@
 #include "model/schema_change.h"
 #include "model/schema_json.h"
 #include "rpc/metadata/recovery_record.h"
+#include "rpc/request_events.h"
 #include "tools/backup/backup_directory.h"
 #include "tools/backup/backup_shards.h"
 #include "tools/location.h"
@@ -24,7 +25,7 @@ namespace epochgraph {
 namespace {
 
 constexpr std::string_view kManifestMagic = "EGBACKUP";
-constexpr std::uint32_t kNewestManifestVersion = 3;
+constexpr std::uint32_t kNewestManifestVersion = 4;
 constexpr FileFormat kDataFormat{"EGEXPORT", 1};
 
 std::string get_manifest_path(const std::string& directory) {
@@ -85,6 +86,7 @@ void BackupManifest::add_file(const WrittenFile& file) {
 }
 
 std::uint32_t BackupManifest::get_format_version() const {
+  if (uses_fifth_version_features()) return 4;
   format::FormatVersion state_version = 1;
   for (const BackupStream& saved : streams) {
     ByteReader reader(saved.state);
@@ -120,6 +122,15 @@ bool BackupManifest::uses_fourth_version_features() const {
   };
   return has_rules_or_drops(get_or_throw(parse_schema_json(schema_json))) ||
          std::ranges::any_of(extension.source_metadata, is_new_entry);
+}
+
+bool BackupManifest::uses_fifth_version_features() const {
+  return std::ranges::any_of(extension.source_metadata, [](const MetadataUpdate& entry) {
+    // Version 4 has a single request time, and no ranges.
+    return entry.key.starts_with(make_value_rules_key("")) ||
+           (entry.key == kBackupRequestTimeKey &&
+            entry.value.value_or("").find(':') != std::string::npos);
+  });
 }
 
 std::string BackupManifest::format_summary() const {

@@ -79,6 +79,8 @@ struct BackupManifest {
   // Whether the schema or an entry of the metadata needs cluster version 4. Suppressions do
   // too, but only BackupContents finds them.
   bool uses_fourth_version_features() const;
+  // Whether the metadata has an entry that a cluster below version 5 would ignore.
+  bool uses_fifth_version_features() const;
   // Such as "epoch 7 (time), 3 nodes, 2 edges, 0.1 MiB".
   std::string format_summary() const;
   // One line for each stream, and a note if the graph is newer than the positions.

@@ -121,16 +121,18 @@ class Restore {
 
   // Below version 4, no command sets the schema only for the recorded restore.
   void check_cluster_version(Epoch committed_epoch) {
+    const ClusterVersion required_version =
+        manifest_.uses_fifth_version_features() ? kFifthClusterVersion : kFourthClusterVersion;
     ThreadRuntime& runtime = get_thread_runtime();
     for (const MonotonicTime deadline = runtime.get_time() + kVersionRaiseTimeout;;
          runtime.sleep_for(200ms)) {
       cluster_version_ = fetch_cluster_version(client_, retry_duration_, committed_epoch);
-      if (cluster_version_ >= kFourthClusterVersion) return;
+      if (cluster_version_ >= required_version) return;
       if (runtime.get_time() < deadline) continue;
       throw_error(ErrorCode::kInvalidRequest,
                   "a restore needs cluster version {}, but the cluster has version {}; upgrade and "
                   "start all its nodes, or use the command of its release",
-                  kFourthClusterVersion, cluster_version_);
+                  required_version, cluster_version_);
     }
   }
 
