@@ -23,7 +23,7 @@ It refuses a `command_epoch` for these subjects from before the epochs that it h
 `CompletionOfARestoreChangesEverySubject` shows it.
 
 **Fifth fix.** The begin and the cancellation of a restore are inferred from the keys of its runs. Below version 5 an incomplete restore refuses the history's update, so a gateway cannot tell a repetition from a late copy, and refuses both.
-`restore` then sends its command again with a new epoch; a `restore --abort` that has failed over may have to be repeated. `test_late_cancellation_yields_to_a_restore_through_the_last_release` shows it.
+`restore` then sends its command again with a new epoch; `restore --abort` [reads the status](PROMISE-531-abort-fails-after-a-lost-reply.md). `test_late_cancellation_yields_to_a_restore_through_the_last_release` shows it.
 
 **Open.** A command of a gateway of 0.3.0 that changes nothing leaves no trace in the log, so no upgraded node can know of it; `tests/upgrade/test_commands.py` has the expected failure.
 A copy that has passed its gateway's check before the other command is not refused either, because only the leader can refuse it. A leader of 0.3.0 takes no condition on a schema, and one key as that of a metadata update.

@@ -75,4 +75,4 @@ class ForwardingHandler(BaseHTTPRequestHandler):
         finally:
             connection.close()
 
-    do_GET = do_POST = do_PUT = forward_request
+    do_DELETE = do_GET = do_POST = do_PUT = forward_request

@@ -8,7 +8,8 @@ import pytest
 
 from harness.client import wait_until
 from harness.cluster import BINARY, Cluster, run_command
-from harness.commands import kill_command_at_request
+from harness.commands import kill_command_at_request, start_command
+from harness.holding_proxy import HoldingProxy
 from harness.markers import BugIsPresent, expect_bug
 from upgrade.test_upgrade import get_cluster_version, restart_node, select_binary  # noqa: F401
 
@@ -126,7 +127,12 @@ def test_late_cancellation_yields_to_a_restore_through_the_last_release(
     wait_until(is_restoring, "begin of the restore")
     reply = client.send_request("DELETE", f"/v1/restore?command_epoch={epoch}")
     assert reply.error_code == "SEQUENCE_CONFLICT"
-    run_command("restore", "--abort", "--url", mixed_cluster.get_url(0))
+    # PROMISE-531: the reply to its DELETE is lost.
+    with HoldingProxy(client.address, "/v1/restore?command", passed_count=0) as proxy:
+        with start_command("restore", "--abort", "--url", proxy.url) as process:
+            proxy.wait_for_held_reply()
+            proxy.drop_held_replies()
+            assert process.wait(120) == 0
     wait_until(lambda: not is_restoring(), "cancellation of the restore")
     run_command("restore", "--from", directory, "--url", mixed_cluster.get_url(0))
 

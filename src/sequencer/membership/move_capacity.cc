@@ -90,11 +90,12 @@ std::uint64_t count_neighbor_bytes(const Topology& topology, const CapacityTable
   return byte_count;
 }
 
-// True if another server has a replica, or a copy of one, that needs `resource`.
-bool has_hosting_neighbor(const Topology& topology, const CapacityTable& capacities,
-                          ServerId target, const Headroom& resource) {
+// True if another running server has a replica, or a copy of one, that needs `resource`.
+bool has_hosting_neighbor(const Topology& topology, const ProgressTable& progress, ServerId target,
+                          const Headroom& resource, MonotonicTime now) {
   return std::ranges::any_of(topology.servers, [&](const ServerDescriptor& server) {
-    return shares_resource(topology, capacities, target, server.id, resource) &&
+    return progress.is_reporting(server.id, now) &&
+           shares_resource(topology, progress.get_capacities(), target, server.id, resource) &&
            !topology.get_hosted_partitions(server.id).empty();
   });
 }
@@ -103,7 +104,8 @@ bool has_hosting_neighbor(const Topology& topology, const CapacityTable& capacit
 
 std::optional<std::string> describe_shortage(const Topology& topology,
                                              const ProgressTable& progress, PartitionId partition,
-                                             ServerId target, ReserveUse reserve_use) {
+                                             ServerId target, ReserveUse reserve_use,
+                                             MonotonicTime now) {
   const ResourceHeadroom* headroom = progress.get_capacities().find_headroom(target);
   const std::vector<PartitionId> hosted = topology.get_hosted_partitions(target);
   if (headroom == nullptr) return std::nullopt;
@@ -112,10 +114,9 @@ std::optional<std::string> describe_shortage(const Topology& topology,
   for (const Headroom& resource : {headroom->memory, headroom->disk}) {
     const std::uint64_t neighbor_bytes =
         count_neighbor_bytes(topology, progress.get_capacities(), target, resource);
-    const bool may_use_reserve =
-        reserve_use == ReserveUse::kHalf &&
-        !has_hosting_neighbor(topology, progress.get_capacities(), target, resource);
-    if (may_use_reserve && hosted.empty()) continue;
+    const bool may_use_reserve = reserve_use == ReserveUse::kHalf &&
+                                 !has_hosting_neighbor(topology, progress, target, resource, now);
+    if (may_use_reserve && hosted.empty() && neighbor_bytes == 0) continue;
     const bool is_disk = resource.kind == ResourceKind::kDisk;
     const std::uint64_t needed_bytes = is_disk ? growth.checkpoint_bytes : growth.memory_bytes;
     std::uint64_t kept_bytes = resource.reserve_bytes;

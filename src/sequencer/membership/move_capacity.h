@@ -12,7 +12,7 @@ namespace epochgraph {
 enum class ReserveUse : std::uint8_t {
   kNone,
   // For a lost replica on a spare. The other half leaves room for deletes. A server without other
-  // replicas may be filled. Like kNone for a resource that a server with replicas shares.
+  // replicas may be filled. Like kNone for a resource that a running server with replicas shares.
   kHalf,
   // For a lost replica on another server, whose own replicas must be able to grow: half a reserve
   // stays free above the reserve.
@@ -23,6 +23,7 @@ enum class ReserveUse : std::uint8_t {
 // reported fits. The running copies of servers that share its memory or its disk count as complete.
 std::optional<std::string> describe_shortage(const Topology& topology,
                                              const ProgressTable& progress, PartitionId partition,
-                                             ServerId target, ReserveUse reserve_use);
+                                             ServerId target, ReserveUse reserve_use,
+                                             MonotonicTime now);
 
 }  // namespace epochgraph

@@ -339,7 +339,13 @@ bool abort_restore(const RestoreOptions& options) {
   if (BulkLoad load(options.get_load_options());
       load.fetch_status().stream == status.record->stream)
     load.abort_load();
-  get_or_throw(send_command(client, {"DELETE", "/v1/restore"}, retry_duration));
+  const auto reply = send_command(client, {"DELETE", "/v1/restore"}, retry_duration);
+  // Below cluster version 5, a repetition of the command conflicts with its own effect.
+  if (!reply && reply.get_error().code == ErrorCode::kSequenceConflict &&
+      !fetch_restore_status(client, retry_duration).record) {
+    return true;
+  }
+  get_or_throw(reply);
   return true;
 }
 
