@@ -631,6 +631,7 @@ One entry for each bug: who found it, its cause, the fix and its test. The READM
 - [CRASH-451: a long stall discards the aggregates of a busy hub](bugs/CRASH-451-long-stall-discards-aggregates.md)
 - [CRASH-452: one request with many lists ended a storage node](bugs/CRASH-452-many-lists-end-a-storage-node.md)
 - [CRASH-463: a command of 0.3.0 was refused after drops in two edge types](bugs/CRASH-463-drops-in-two-edge-types.md)
+- [CRASH-466: a backlog with transactions aborts small gateways](bugs/CRASH-466-second-client-of-a-source.md)
 - [CRASH-470: sequencers that started in a read outage never read their logs again](bugs/CRASH-470-unreadable-logs-are-not-reread.md)
 - [CRASH-474: self-repair onto a spare stopped the upserts of its neighbors](bugs/CRASH-474-spare-takes-its-neighbors-reserve.md)
 - [CRASH-490: a query set stores no aggregate of a costly expression](bugs/CRASH-490-costly-expression-is-not-stored.md)

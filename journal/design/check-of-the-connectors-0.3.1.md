@@ -1,7 +1,7 @@
 # A check of the clients and connectors before 0.3.1
 
 A model tester ran `a5c72eb0` as separate processes, with Apache Kafka 4.1.2, on five CPUs of a busy machine. It found [LOSS-460](../bugs/LOSS-460-equal-rows-of-two-days.md), [WRONG-461](../bugs/WRONG-461-summed-file-twice-in-one-command.md), [WRONG-462](../bugs/WRONG-462-renamed-key-column.md),
-[CRASH-463](../bugs/CRASH-463-drops-in-two-edge-types.md), [LOSS-464](../bugs/LOSS-464-raised-tombstone-retention.md), [WRONG-465](../bugs/WRONG-465-aborted-messages.md) and [CRASH-466](../bugs/CRASH-466).
+[CRASH-463](../bugs/CRASH-463-drops-in-two-edge-types.md), [LOSS-464](../bugs/LOSS-464-raised-tombstone-retention.md), [WRONG-465](../bugs/WRONG-465-aborted-messages.md) and [CRASH-466](../bugs/CRASH-466-second-client-of-a-source.md).
 
 | Test | Result |
 | --- | --- |
