@@ -640,6 +640,7 @@ One entry for each bug: who found it, its cause, the fix and its test. The READM
 - [CRASH-497: after a kill of all replicas under load, the replay outlasts the recovery limit (open)](bugs/CRASH-497-replay-outlasts-a-kill.md)
 - [CRASH-498: checkpoints take the spare CPU time that a catch-up needs (open)](bugs/CRASH-498-checkpoints-delay-a-catch-up.md)
 - [CRASH-520: default reads scan after a bounded read in a very long stall](bugs/CRASH-520-bounded-read-after-the-log-limit.md)
+- [CRASH-525: a storage node above its CPU quota can answer almost nothing](bugs/CRASH-525-throttled-storage-answers-nothing.md)
 - [CRASH-530: a lost server kept its own replica from being rebuilt](bugs/CRASH-530-lost-server-counts-as-a-neighbor.md)
 - [SEC-1: input after a TLS `close_notify` was buffered without a limit](bugs/SEC-1-input-after-close-notify.md)
 - [SEC-2: request headers alone made a gateway allocate gigabytes](bugs/SEC-2-declared-body-size.md)
@@ -818,6 +819,8 @@ One entry for each bug: who found it, its cause, the fix and its test. The READM
 - [PROMISE-411: throttled checkouts get retries and deletes refused at the gateway](bugs/PROMISE-411-gateway-throttles-retries.md)
 - [PROMISE-420: load shedding refused requests that wait for an epoch](bugs/PROMISE-420-shedding-refuses-exempt-requests.md)
 - [PROMISE-421: starved storage servers withdrew a healthy gateway](bugs/PROMISE-421-starved-storage-withdraws-a-gateway.md)
+- [PROMISE-454: load shedding refused the bursts of a CPU quota](bugs/PROMISE-454-shedding-under-a-cpu-quota.md)
+- [PROMISE-526: at its CPU quota, a gateway answers fewer requests than 0.3.0](bugs/PROMISE-526-fewer-answers-under-a-cpu-quota.md)
 - [PROMISE-531: `restore --abort` failed after a lost reply in a mixed cluster](bugs/PROMISE-531-abort-fails-after-a-lost-reply.md)
 - [R1: `backup recover` accepted a majority of old disks](bugs/R1-recovery-from-old-disks.md)
 - [R2: a small step of most clocks removed edges early](bugs/R2-small-clock-step-removes-edges.md)

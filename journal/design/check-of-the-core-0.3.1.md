@@ -1,7 +1,7 @@
 # A check of the core before 0.3.1
 
 A model tester ran `a5c72eb0` as separate processes, on seven CPUs of a busy machine, with a checker of its own. It found
-[CRASH-450](../bugs/CRASH-450-bounded-read-moves-the-window.md), [CRASH-451](../bugs/CRASH-451-long-stall-discards-aggregates.md), [CRASH-452](../bugs/CRASH-452-many-lists-end-a-storage-node.md), [WRONG-453](../bugs/WRONG-453-reconnection-lowers-the-epoch.md) and [PROMISE-454](../bugs/PROMISE-454).
+[CRASH-450](../bugs/CRASH-450-bounded-read-moves-the-window.md), [CRASH-451](../bugs/CRASH-451-long-stall-discards-aggregates.md), [CRASH-452](../bugs/CRASH-452-many-lists-end-a-storage-node.md), [WRONG-453](../bugs/WRONG-453-reconnection-lowers-the-epoch.md) and [PROMISE-454](../bugs/PROMISE-454-shedding-under-a-cpu-quota.md).
 
 The checker compared each answer with a model at the reply's positions. It also checked atomic batches, acknowledged epochs, `age_ms`, the four epoch options, the order of epochs on a connection,
 Bolt transactions and bookmarks, and that a checkout and its retries apply once.
