@@ -6,13 +6,13 @@
 
 **Cause.** A run was found by the fingerprint of its events alone, although its records named other files.
 
-**Fix.** A command continues only the runs that have recorded its summed files. The name of a summed run ends in a hash of those files and one of their `COLUMN=VALUE` directories,
-so concurrent commands for two days also get two streams. Other directories, and other bytes with a skipped column, are either new rows or a new export of the same ones, and are refused with both remedies.
+**Fix.** A command continues only the runs that have recorded its summed files. A further record has a hash of their `COLUMN=VALUE` directories.
+Other directories, and other bytes with a skipped column, are either new rows or a new export of the same ones, and are refused with both remedies.
 A file without a skipped column has no value that the run lacks, and remains a repeat, as equal bytes are. The note about a complete run now also appears with `--run`.
 
 **Rejected.**
 
-- The next free run number: two concurrent commands would choose the same one, and so would a command after another was killed between its records and its rows.
+- A hash of the files in the run's name, as the first version had: [concurrent attempts both added](WRONG-561-concurrent-summed-attempts.md).
 - `--run 1` as the statement that the rows are the same: on a graph of 0.3.0 it states that they are new. It is accepted only to complete an interrupted run.
 - Loading the rows of another directory without a question, as the first version did: a retry from `run_id=2/`, which 0.3.0 skips, then added twice.
 - Refusing all other bytes: a retry that writes its Parquet file again would fail.
@@ -21,5 +21,6 @@ A file without a skipped column has no value that the run lacks, and remains a r
 
 **Open.** A run of 0.3.0 has only its fingerprint, so the cluster is the same whichever of two such files it loaded, and its repeat must keep working. The first command with those events counts as that repeat.
 So it is for a run from before the property had the rule `sum`. A repeated shard is still compared by its events; it has no `--run` with which to answer a refusal.
+A command that starts before another with equal events has sent a row shares its stream, also if that one was killed. Both then count as loaded, as in 0.3.0; the server would have to check a condition on the records.
 
 **Tests.** The first three in `tests/cluster/imports/test_import_identity.py`; the expected failure is in `tests/known_bugs/test_import_inputs.py`.

@@ -22,13 +22,13 @@ A query that fails, as by its timeout of 60 s, fails the import. [WRONG-271](WRO
 That query is misled if a stream has set the property, and says nothing about a column of nulls.
 
 **Fix.** The stored ids show the type. The first import derives the ids of 1,024 rows from 16 blocks under each possible type, and takes the type under which the graph has the most.
-All ids of a row are in one query, so that a concurrent import favors no type. If no row decides and the query above may be misled, the type gets an `assumed` record.
+Rows stored as text are [refused if an edge has the property](WRONG-563-key-column-with-two-types.md). All ids of a row are in one query, so that a concurrent import favors no type. If no row decides and the query above may be misled, the type gets an `assumed` record.
 Later imports repeat the lookup for such a column, and are refused if a row is stored only under another type. They cannot adopt it, because the graph then has rows under both.
 
 **Cost.** The first import, and each later one with an assumed type, reads its files once more. On a busy machine, three alternating imports of a million rows took 3.1 to 3.7 s before, and 3.3 to 4.5 s after.
 A lookup does not scan: 2,048 took 3 to 6 ms of query CPU time, also at a hub with 2 million edges.
 
-**Test.** `test_stored_row_outweighs_a_property_that_a_stream_sets` and `test_assumed_property_type_is_checked_by_later_imports`; `step_added_key_property_with_only_nulls` with the release binary.
+**Test.** `test_stored_text_row_and_an_edge_with_the_property_are_refused` and `test_assumed_property_type_is_checked_by_later_imports`; `step_added_key_property_with_only_nulls` with the release binary.
 
 ## Open
 

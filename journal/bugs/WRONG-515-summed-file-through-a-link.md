@@ -1,4 +1,4 @@
-# WRONG-515: a summed file added again after an import through a symbolic link
+# WRONG-515: a summed file adds again after an import through a symbolic link
 
 **Found by** a model tester of `import`.
 
@@ -6,10 +6,8 @@
 
 **Cause.** A file's identity has the `COLUMN=VALUE` directories of its path, and the link hid them.
 
-**Fix.** Those of the resolved path count if it has more of them.
+**Open. Failed attempt:** the directories of the resolved path counted if it had more of them. A file under one path then added again after its link moved from `version=1` to `version=2`, as a model tester found.
 
-**Rejected.** Always resolving: partitions that link to one stored file would be one file, and lose a day.
+**Rejected.** Always resolving: partitions that link to one stored file would be one file, and lose a day. Recording both paths was not tried.
 
-**Cost.** The path of each recorded local file is resolved.
-
-**Test.** `test_symbolic_link_keeps_the_partition` in `tests/cluster/imports/test_import_identity.py`.
+**Tests.** The expected failure is in `tests/known_bugs/test_import_inputs.py`. `test_file_adds_once_after_its_symbolic_link_moves` in `tests/cluster/imports/test_import_identity.py` fails with that attempt.

@@ -20,7 +20,7 @@ Edges that 0.3.0 stored must keep their ids, so the hash could not simply change
 Skipping a recorded file would suit a growing directory, but would silently drop a corrected option's effect on its other columns. So the command is refused.
 A file is its decompressed bytes, not its ids and amounts, since two days may have the same ones. The `COLUMN=VALUE` directories of its path count too. So does a recorded file that is a [prefix](../bugs/R13-key-of-two-shards.md#files-that-add-to-a-sum-again) of the new one.
 
-A run's name has a hash of its summed files, so that [equal events of two days](../bugs/LOSS-460-equal-rows-of-two-days.md) are two runs.
+A run's records, not its name, tell [equal events of two days](../bugs/LOSS-460-equal-rows-of-two-days.md) apart, so that [concurrent attempts](../bugs/WRONG-561-concurrent-summed-attempts.md) share a stream.
 
 ## Where the records are
 

@@ -156,7 +156,7 @@ std::optional<ImportResult> import_through_log(const ImportOptions& options,
   if (!options.is_forced) streams.refuse_live_streams();
   if (import.get_files().has_derived_ids() && !options.has_new_rows)
     streams.refuse_earlier_releases();
-  ImportRecords records(streams, options.has_new_ids);
+  const ImportRecords records(streams, options.has_new_ids);
   EdgeProbe edges(options.client, options.retry_seconds * 1s);
   import.match_earlier_ids(streams, records, edges, options.has_new_ids);
   const ImportFiles& files = import.get_files();

@@ -73,9 +73,40 @@ def test_second_file_from_before_the_sum_rule_adds_once(start_cluster, tmp_path:
     require_fix(client.fetch_rows("MATCH (a:A) RETURN sum(a.total)") == [[2]])
 
 
+@expect_bug("WRONG-515")
+def test_file_behind_a_symbolic_link_adds_once(cluster: Cluster, tmp_path: Path) -> None:
+    (tmp_path / "days/dt=1").mkdir(parents=True)
+    (tmp_path / "days/dt=2").mkdir()
+    (tmp_path / "days/dt=1/a.csv").write_text("id,total\na,1\n")
+    (tmp_path / "days/dt=2/a.csv").write_text("id,total\nb,1\n")
+    (tmp_path / "latest").symlink_to("days/dt=1")
+    run_import(cluster, "--nodes", f"A={tmp_path}/latest")
+    arguments = ["--nodes", f"A={tmp_path}/days", "--column", "dt="]
+    result = run_command("import", "--url", cluster.get_url(), *arguments, check=False)
+    assert result.returncode == 0 or "--run" in result.stderr, result.stderr
+    require_fix(cluster.create_client().fetch_rows("MATCH (a:A {id: 'a'}) RETURN a.total") == [[1]])
+
+
 def make_keyed_schema(**properties: str) -> dict:
     edge_type = {"endpoints": [["A", "A"]], "id": "int", "props": properties}
     return {"nodes": {"A": SUMMED_LABEL}, "edges": {"SENT": edge_type}}
+
+
+@expect_bug("WRONG-462")
+@pytest.mark.parametrize("has_header", [True, False], ids=["header", "positions"])
+def test_renamed_key_column_keeps_its_ids(start_cluster, tmp_path: Path, has_header: bool) -> None:
+    cluster = start_cluster(partitions=1, replicas=1)
+    client = cluster.create_client()
+    path = tmp_path / "a.csv"
+    for row_count, properties in enumerate([{}, {"at": "timestamp"}], 1):
+        client.put_schema(make_keyed_schema(ref="string", **properties))
+        rows = [f"1,2,r{index},2027-01-06T09:0{index}:00Z\n" for index in range(row_count)]
+        path.write_text("from,to,ref,time\n" * has_header + "".join(rows))
+        options = ["--id-from", "#3,#4", "--column", "#4=at" if properties else "#4="]
+        if not has_header:
+            options += ["#1=from", "#2=to", "#3=ref", "--no-header"]
+        run_import(cluster, "--edges", f"SENT:A:A={path}", *options)
+    require_fix(client.fetch_rows("MATCH ()-[s:SENT]->() RETURN count(s)") == [[2]])
 
 
 @pytest.fixture

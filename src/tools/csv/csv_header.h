@@ -72,8 +72,6 @@ struct CsvOptions {
   bool has_legacy_values = false;  // Properties are read as in that release too.
   // By KeyColumn::name_hash: the type as which a column of --id-from is hashed, if not its own.
   std::map<std::uint64_t, ScalarType> key_types;
-  // By format_key_order_name: the order of a file's columns of --id-from, if not that of the names.
-  std::map<std::string, std::vector<std::size_t>> key_orders;
   CsvValueFormat value_format;
   std::vector<ColumnTimestampFormat> column_formats;  // Replace the formats of `value_format`.
   std::vector<ColumnTimeZone> column_zones;           // Replace its zone.

@@ -28,14 +28,6 @@ Error make_missing_order_error() {
 
 }  // namespace
 
-std::string format_edge_set_name(const ImportSource& source) {
-  return fmt::format("{}:{}:{}", source.name, source.from_label, source.to_label);
-}
-
-std::string format_key_order_name(const ImportSource& source) {
-  return format_edge_set_name(source) + '=' + source.path;
-}
-
 void EventMapping::plan_event_fields() {
   const ImportSource& source = header_.get_source();
   std::string prefix =
@@ -97,10 +89,7 @@ CsvValueFormat EventMapping::select_value_format(std::size_t column_index) const
 }
 
 void EventMapping::plan_id_fields() {
-  const auto order = options_.key_orders.find(format_key_order_name(header_.get_source()));
-  const bool has_order = order != options_.key_orders.end() &&
-                         std::ranges::is_permutation(order->second, header_.get_id_columns());
-  for (const std::size_t column_index : has_order ? order->second : header_.get_id_columns()) {
+  for (const std::size_t column_index : header_.get_id_columns()) {
     const auto property =
         std::ranges::find(fields_, std::optional(column_index), &EventField::column_index);
     EventField field = property != fields_.end()
@@ -125,13 +114,8 @@ void EventMapping::plan_id_fields() {
 
 std::uint64_t EventMapping::hash_column_name(std::size_t column_index,
                                              const std::string& name) const {
-  return hash_name_or_position(column_index,
-                               name.empty() ? header_.get_columns()[column_index].name : name);
-}
-
-std::uint64_t EventMapping::hash_name_or_position(std::size_t column_index,
-                                                  const std::string& name) const {
-  const std::string key = normalize_name(name);
+  const std::string key =
+      normalize_name(name.empty() ? header_.get_columns()[column_index].name : name);
   const std::string text = fmt::format("{}:{}", header_.get_source().name,
                                        key.empty() ? fmt::format("#{}", column_index + 1) : key);
   return XXH3_64bits(text.data(), text.size());
@@ -154,8 +138,7 @@ std::vector<KeyColumn> EventMapping::list_key_columns() const {
                        .column_index = index,
                        .type = field.type,
                        .property_hash = hash_column_name(
-                           index, column.name.empty() ? column.header : column.name),
-                       .source_hash = hash_name_or_position(index, column.header)});
+                           index, column.name.empty() ? column.header : column.name)});
   }
   return columns;
 }
@@ -193,7 +176,8 @@ CsvBlockObservations EventMapping::create_observations() const {
 }
 
 DerivedEdgeKey EventMapping::create_edge_key(CsvBlockObservations* observed) const {
-  return DerivedEdgeKey(format_edge_set_name(header_.get_source()),
+  const ImportSource& source = header_.get_source();
+  return DerivedEdgeKey(fmt::format("{}:{}:{}", source.name, source.from_label, source.to_label),
                         observed != nullptr ? observed->key_spellings : std::span<KeySpellings>());
 }
 

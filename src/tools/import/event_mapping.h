@@ -49,20 +49,13 @@ struct CsvBlockObservations {
 
 // A column of --id-from.
 struct KeyColumn {
-  // Of the edge type and the header. Without a header, that of the property's name or the position.
-  std::uint64_t name_hash = 0;
+  std::uint64_t name_hash = 0;  // Of the edge type and the header, which no schema change alters.
   std::size_t column_index = 0;
   ScalarType type = ScalarType::kString;
   KeySpellings spellings;
   std::uint64_t property_hash = 0;  // Of its property's name instead, if it has a property.
   std::uint64_t value_count = 0;    // The rows in which it is neither null nor empty.
-  std::uint64_t source_hash = 0;    // Of its header, or of its position if it has none.
 };
-
-// TYPE:FROM:TO
-std::string format_edge_set_name(const ImportSource& source);
-// The key of CsvOptions::key_orders.
-std::string format_key_order_name(const ImportSource& source);
 
 // The id of a file's node or edge, or an endpoint.
 struct IdColumn {
@@ -139,13 +132,12 @@ class EventMapping {
   const CsvOptions& options_;
   const CsvHeader header_;
   std::vector<EventField> fields_;     // The keys, then the properties that have a column.
-  std::vector<EventField> id_fields_;  // Of CsvHeader::get_id_columns, in the order of the hash.
+  std::vector<EventField> id_fields_;  // Of CsvHeader::get_id_columns.
 
  private:
   void plan_event_fields();
   void plan_id_fields();
   std::uint64_t hash_column_name(std::size_t column_index, const std::string& name) const;
-  std::uint64_t hash_name_or_position(std::size_t column_index, const std::string& name) const;
   std::uint64_t hash_id_owner(std::size_t id_index) const;
   void check_partition_cells() const;
   CsvValueFormat select_value_format(std::size_t column_index) const;

@@ -3,6 +3,7 @@
 #include <absl/strings/str_split.h>
 #include <fmt/format.h>
 
+#include <array>
 #include <charconv>
 #include <filesystem>
 
@@ -19,8 +20,6 @@ namespace {
 constexpr ErrorCode kInvalid = ErrorCode::kInvalidRequest;
 // A stream's name has at most 512 bytes. The number is even, because `ids` holds pairs.
 constexpr std::size_t kMaxHashesPerRecord = 24;
-// Limits the memory of a KeyLayout, since any writer can name a stream like a record.
-constexpr std::size_t kMaxKeyColumnCount = 4096;
 
 struct Record {
   std::uint64_t subject = 0;
@@ -94,26 +93,10 @@ std::string format_dropped_record(std::string_view edge_type, std::string_view p
   return format_record({hash_text(normalize_name(property_name), hash_text(edge_type)), "dropped"});
 }
 
-std::uint64_t hash_edge_set(const FileSummary& file) {
-  return hash_text(format_edge_set_name(file.header->get_source()));
-}
-
-void add_layout_records(const FileSummary& file, std::set<std::string>& names) {
-  FileChecksum checksum;
-  for (const KeyColumn& column : file.key_columns) {
-    checksum.add_word(column.source_hash);
-    checksum.add_word(column.property_hash);
-  }
-  for (std::size_t index = 0; index < file.key_columns.size(); ++index) {
-    const KeyColumn& column = file.key_columns[index];
-    names.insert(format_record({hash_edge_set(file),
-                                "layout",
-                                {checksum.get_value(), file.key_columns.size(), index,
-                                 column.source_hash, column.name_hash, column.property_hash}}));
-  }
-}
-
-std::string format_path_partitions(const std::filesystem::path& path) {
+std::string format_partitions(const ImportSource& source) {
+  const std::filesystem::path path =
+      is_s3_location(source.path) ? std::filesystem::path(source.path)
+                                  : std::filesystem::absolute(source.path).lexically_normal();
   std::string partitions;
   for (const std::filesystem::path& part : path.parent_path()) {
     if (part.string().find('=') != std::string::npos) partitions += '/' + part.string();
@@ -121,26 +104,14 @@ std::string format_path_partitions(const std::filesystem::path& path) {
   return partitions;
 }
 
-// A symbolic link may lead into a partition, or out of one, so the path with more of them counts.
-std::string format_partitions(const ImportSource& source) {
-  if (is_s3_location(source.path)) return format_path_partitions(source.path);
-  const std::string named =
-      format_path_partitions(std::filesystem::absolute(source.path).lexically_normal());
-  std::error_code error;  // The result is then empty, and reading the file reports the cause.
-  const std::string resolved =
-      format_path_partitions(std::filesystem::canonical(source.path, error));
-  return std::ranges::count(resolved, '/') > std::ranges::count(named, '/') ? resolved : named;
-}
-
-RunOrigin compute_run_origin(const std::vector<RecordedFile>& files) {
-  RunOrigin origin;
+// Of the COLUMN=VALUE directories of the summed files. 0 if they have none.
+std::uint64_t hash_partitions(const std::vector<RecordedFile>& files) {
+  std::uint64_t hash = 0;
   for (const RecordedFile& file : files) {
-    if (file.sum_hashes.empty()) continue;
-    origin.files_hash = hash_text(format_checksum(file.hash), origin.files_hash);
     const std::string partitions = format_partitions(file.summary.header->get_source());
-    if (!partitions.empty()) origin.partitions_hash = hash_text(partitions, origin.partitions_hash);
+    if (!file.sum_hashes.empty() && !partitions.empty()) hash = hash_text(partitions, hash);
   }
-  return origin;
+  return hash;
 }
 
 // Whether the file has a column that its events do not depend on.
@@ -161,7 +132,7 @@ bool has_unused_column(const FileSummary& file) {
 // So are those that take their ids or endpoints from other columns.
 std::string format_target(const FileSummary& file) {
   const ImportSource& source = file.header->get_source();
-  std::string target = format_edge_set_name(source);
+  std::string target = fmt::format("{}:{}:{}", source.name, source.from_label, source.to_label);
   for (const IdColumn& column : file.id_columns) {
     const std::size_t index = column.column_index.value_or(0);
     target += ':' + (index < file.header->get_stored_columns().size()
@@ -212,8 +183,7 @@ std::set<std::string> select_exported_records(const std::vector<std::string>& st
   for (const std::string& name : stream_names) {
     Record record = parse_record(name);
     if (record.kind == "key" || record.kind == "ids" || record.kind == "format" ||
-        record.kind == "size" || record.kind == "dropped" || record.kind == "assumed" ||
-        record.kind == "layout")
+        record.kind == "size" || record.kind == "dropped" || record.kind == "assumed")
       records.insert(name);
     if (lacks_records(name, streams)) records.insert(format_record({0, "legacy"}));
     if (is_sum_of_a_run(record, names)) {
@@ -259,10 +229,6 @@ void ImportRecords::add_record(const std::string& name,
     key.types.insert(static_cast<ScalarType>(fields[1]));
     key.spellings.add_spellings(
         {static_cast<std::uint8_t>(fields[2]), static_cast<std::uint8_t>(fields[3])});
-  } else if (kind == "layout" && fields.size() == 6 && fields[1] <= kMaxKeyColumnCount) {
-    // An entry that a killed command has not written matches no column.
-    KeyLayout& layout = layouts_[subject].try_emplace(fields[0], fields[1]).first->second;
-    if (fields[2] < layout.size()) layout[fields[2]] = {fields[3], fields[4], fields[5]};
   } else if (kind == "ids") {
     id_generation_ = std::max(id_generation_, subject);
     for (std::size_t index = 0; index + 1 < fields.size(); index += 2) {
@@ -274,6 +240,8 @@ void ImportRecords::add_record(const std::string& name,
     FormatRecord& format = formats_[subject];
     if (fields[0] > format.generation) format = {fields[0]};
     if (fields[0] == format.generation) format.formats |= fields[1];
+  } else if (kind == "partitions" && fields.size() == 1) {
+    partition_hashes_[subject].insert(fields[0]);
   } else if (kind == "size") {
     summed_file_sizes_.insert(fields.begin(), fields.end());
   } else if (is_sum_of_a_run(record, streams)) {
@@ -304,9 +272,10 @@ std::set<std::string> ImportRecords::format_assumed_records(const KeyColumn& col
 }
 
 bool ImportRecords::has_assumed_record(const KeyColumn& column) const {
-  return std::ranges::any_of(list_name_hashes(column), [&](std::uint64_t hash) {
-    return streams_.get_accepted_seq(format_record({hash, "assumed"})) > 0;
-  });
+  return std::ranges::any_of(
+      std::array{column.name_hash, column.property_hash}, [&](std::uint64_t hash) {
+        return streams_.get_accepted_seq(format_record({hash, "assumed"})) > 0;
+      });
 }
 
 std::uint8_t ImportRecords::get_id_formats(const IdColumn& column) const {
@@ -314,41 +283,8 @@ std::uint8_t ImportRecords::get_id_formats(const IdColumn& column) const {
   return stored != formats_.end() ? stored->second.formats : 0;
 }
 
-std::map<std::string, std::vector<std::size_t>> ImportRecords::match_key_layouts(
-    const std::vector<FileSummary>& files) {
-  std::map<std::string, std::vector<std::size_t>> orders;
-  for (const FileSummary& file : files) {
-    const KeyLayout* layout = nullptr;
-    std::vector<std::size_t> indexes;
-    // If earlier imports had several orders, the file keeps its own.
-    for (const auto& [hash, candidate] : layouts_[hash_edge_set(file)]) {
-      std::vector<std::size_t> matches = match_key_layout(candidate, file.key_columns);
-      if (matches.empty() || (layout != nullptr && std::ranges::is_sorted(indexes))) continue;
-      layout = &candidate;
-      indexes = std::move(matches);
-    }
-    if (layout == nullptr) continue;
-    std::vector<std::size_t> order;
-    for (std::size_t position = 0; position < indexes.size(); ++position) {
-      const KeyColumn& column = file.key_columns[indexes[position]];
-      order.push_back(column.column_index);
-      if (!has_key_record(column)) former_names_[column.name_hash] = (*layout)[position].name_hash;
-    }
-    if (!std::ranges::is_sorted(indexes))
-      orders[format_key_order_name(file.header->get_source())] = std::move(order);
-  }
-  return orders;
-}
-
-std::vector<std::uint64_t> ImportRecords::list_name_hashes(const KeyColumn& column) const {
-  std::vector<std::uint64_t> hashes{column.name_hash, column.property_hash};
-  if (const auto former = former_names_.find(column.name_hash); former != former_names_.end())
-    hashes.push_back(former->second);
-  return hashes;
-}
-
 const ImportRecords::KeyRecord* ImportRecords::find_key_record(const KeyColumn& column) const {
-  for (const std::uint64_t hash : list_name_hashes(column)) {
+  for (const std::uint64_t hash : {column.name_hash, column.property_hash}) {
     if (const auto key = keys_.find(hash); key != keys_.end()) return &key->second;
   }
   return nullptr;
@@ -417,7 +353,6 @@ std::set<std::string> ImportRecords::check_key_columns(const std::vector<Recorde
   std::map<std::uint64_t, KeyRecord> keys;
   std::set<std::string> names;
   for (const RecordedFile& file : files) {
-    add_layout_records(file.summary, names);
     for (const KeyColumn& column : file.summary.key_columns) {
       if (has_assumed_record(column)) names.merge(format_assumed_records(column));
       const KeyRecord* stored = find_key_record(column);
@@ -495,13 +430,13 @@ std::vector<ImportRecords::SumRecord> ImportRecords::list_loads(
   }
   // A -v2 run may have loaded one of the files, or the first ones. Its records may be those of a
   // repeat with other bytes, such as another delimiter. So may a run from before the property had
-  // the rule `sum`. Neither has a RunOrigin.
+  // the rule `sum`.
   const FileSummary* summed_file = nullptr;
   const auto add_runs = [&](const std::string& fingerprint) {
     std::uint64_t number = 0;
     for (const std::string& stream : streams_.list_run_streams(fingerprint)) {
       ++number;
-      if (parse_run_origin(stream).files_hash == 0) loads.push_back({stream, number, summed_file});
+      if (!is_summed_run(stream)) loads.push_back({stream, number, summed_file});
     }
   };
   for (const RecordedFile& file : files) {
@@ -520,19 +455,26 @@ ImportRecords::RunsByFiles ImportRecords::classify_runs(
   const std::vector<std::string> runs = streams_.list_run_streams(import.fingerprint);
   std::map<std::string, std::uint64_t> numbers;  // Of each run's load, if it is recorded.
   for (const std::string& stream : runs) numbers[stream] = 1;
-  // By RunOrigin::files_hash, because only the last of several runs of 0.3.0 gets records.
-  std::map<std::uint64_t, std::set<std::uint64_t>> loaded_hashes;
+  // The runs that are not is_summed_run share one entry, because only their last gets records.
+  std::map<std::string, std::set<std::uint64_t>> loaded_hashes;
+  const auto get_key = [](const std::string& run) { return is_summed_run(run) ? run : ""; };
+  const std::uint64_t partitions_hash = hash_partitions(files);
+  std::map<std::string, std::set<std::uint64_t>> loaded_partitions;
   for (const auto& [hash, load] : sums_) {
     const auto number = numbers.find(load.stream);
     if (number == numbers.end()) continue;
     number->second = load.number;
-    loaded_hashes[parse_run_origin(load.stream).files_hash].insert(hash);
+    loaded_hashes[get_key(load.stream)].insert(hash);
+    if (const auto entry = partition_hashes_.find(hash_text(load.stream));
+        entry != partition_hashes_.end())
+      loaded_partitions[get_key(load.stream)] = entry->second;
   }
   for (const std::string& stream : runs) {
-    const RunOrigin origin = parse_run_origin(stream);
-    const auto loaded = loaded_hashes.find(origin.files_hash);
+    const auto loaded = loaded_hashes.find(get_key(stream));
     if (loaded == loaded_hashes.end() || lacks_records(stream, streams_)) continue;
-    const bool has_same_partitions = origin.partitions_hash == import.origin.partitions_hash;
+    const std::set<std::uint64_t>& partitions = loaded_partitions[get_key(stream)];
+    const bool has_same_partitions =
+        partitions.empty() ? partitions_hash == 0 : partitions.contains(partitions_hash);
     // A file without an unused column has no value that the run lacks, so it is a repeat.
     const auto other_file = std::ranges::find_if(files, [&](const RecordedFile& file) {
       return !std::ranges::all_of(file.sum_hashes, [&](std::uint64_t hash) {
@@ -546,14 +488,13 @@ ImportRecords::RunsByFiles ImportRecords::classify_runs(
   return result;
 }
 
-ImportRecords::Load ImportRecords::choose_load(ImportIdentity import,
+ImportRecords::Load ImportRecords::choose_load(const ImportIdentity& import,
                                                const std::vector<RecordedFile>& files,
                                                std::optional<std::size_t> requested_run) const {
   if (!import.summed_property) {
     const ImportStreams::Choice choice = streams_.choose_run(import, requested_run);
     return {choice.stream, choice.run, choice.run + 1};
   }
-  import.origin = compute_run_origin(files);
   const RunsByFiles runs = classify_runs(import, files);
   const ImportStreams streams(runs.own_streams);
   const std::vector<std::string> own_streams = streams.list_run_streams(import.fingerprint);
@@ -573,9 +514,10 @@ ImportRecords::Load ImportRecords::choose_load(ImportIdentity import,
     return {choice.stream, choice.run, choice.run + 1};
   }
   const std::uint64_t next_number = std::ranges::max(loads, {}, &SumRecord::number).number + 1;
-  if (requested_run == next_number)
-    return {streams.choose_run(import, own_streams.size() + 1).stream, next_number,
-            next_number + 1};
+  if (requested_run == next_number) {
+    streams.choose_run(import, own_streams.size() + 1);  // Fails if their last run is incomplete.
+    return {streams_.format_next_run_stream(import), next_number, next_number + 1};
+  }
   if (!requested_run && !own_streams.empty()) {
     const ImportStreams::Choice choice = streams.choose_run(import, std::nullopt);
     const auto load = std::ranges::find(loads, choice.stream, &SumRecord::stream);
@@ -627,6 +569,8 @@ std::set<std::string> ImportRecords::format_sum_records(const ImportIdentity& im
   add_hash_records(
       {parse_hexadecimal(import.fingerprint), "sum", {load.number, hash_text(load.stream)}}, hashes,
       names);
+  if (const std::uint64_t partitions_hash = hash_partitions(files); partitions_hash != 0)
+    names.insert(format_record({hash_text(load.stream), "partitions", {partitions_hash}}));
   return names;
 }
 

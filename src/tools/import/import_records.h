@@ -3,10 +3,10 @@
 // with one noop, which the role `ingest` can read and write, and which a backup keeps:
 //
 //   import-COLUMN-0-v3-record-key-GENERATION-TYPE-TYPED-CONTRADICTED   a KeyColumn
-//   import-EDGES-0-v3-record-layout-KEY-SIZE-INDEX-SOURCE-COLUMN-PROPERTY   a KeyLayoutEntry
 //   import-GENERATION-0-v3-record-ids-FILE-CHECKSUM...                 each file's id_checksum
 //   import-FINGERPRINT-0-v3-record-sum-N-STREAM-FILE...   the Nth load of each file's sums
 //   import-FINGERPRINT-0-v3-record-size-SIZE...           the byte counts of those files
+//   import-STREAM-0-v3-record-partitions-HASH             their COLUMN=VALUE directories, if any
 //   import-OWNER-0-v3-record-format-GENERATION-FORMATS    an IdColumn
 //   import-FINGERPRINT-0-v3-record-complete               its -v2 runs have all their records
 //   import-0-0-v3-record-legacy                           an export had a run without records
@@ -24,7 +24,6 @@
 
 #include "tools/import/import_files.h"
 #include "tools/import/import_streams.h"
-#include "tools/import/key_layout.h"
 
 namespace epochgraph {
 
@@ -73,10 +72,6 @@ class ImportRecords {
   bool has_key_record(const KeyColumn& column) const { return find_key_record(column) != nullptr; }
   // Whether a key column of `files` has no recorded type, and --new-ids does not choose it.
   bool lacks_key_record(const std::vector<FileSummary>& files) const;
-  // Returns the value of CsvOptions::key_orders under which `files` match the earlier imports.
-  // Afterwards, a column without a header has the records of the name that it had in those.
-  std::map<std::string, std::vector<std::size_t>> match_key_layouts(
-      const std::vector<FileSummary>& files);
   // The value of CsvOptions::key_types under which `files` match the earlier imports.
   std::map<std::uint64_t, ScalarType> resolve_key_types(
       const std::vector<FileSummary>& files) const;
@@ -92,7 +87,7 @@ class ImportRecords {
     std::uint64_t next_number = 0;  // The value of --run that adds the files again.
   };
   // As ImportStreams::choose_run, but counts the loads of a file's sums through all commands.
-  Load choose_load(ImportIdentity import, const std::vector<RecordedFile>& files,
+  Load choose_load(const ImportIdentity& import, const std::vector<RecordedFile>& files,
                    std::optional<std::size_t> requested_run) const;
   static std::set<std::string> format_sum_records(const ImportIdentity& import,
                                                   const std::vector<RecordedFile>& files,
@@ -128,9 +123,7 @@ class ImportRecords {
                                           bool accepts_conflicts) const;
   std::set<std::string> check_id_formats(const std::vector<RecordedFile>& files,
                                          bool accepts_conflicts) const;
-  // The column's header, its property's name, and the name that match_key_layouts has found.
-  std::vector<std::uint64_t> list_name_hashes(const KeyColumn& column) const;
-  // Under the first of list_name_hashes that has one. Null if there is none.
+  // Under the column's header, or else its property's name. Null if there is none.
   const KeyRecord* find_key_record(const KeyColumn& column) const;
   std::vector<SumRecord> list_loads(const std::vector<RecordedFile>& files) const;
   RunsByFiles classify_runs(const ImportIdentity& import,
@@ -142,12 +135,10 @@ class ImportRecords {
   std::map<std::uint64_t, FormatRecord> formats_;  // By IdColumn::owner_hash.
   std::map<std::uint64_t, KeyRecord> keys_;        // By KeyColumn::name_hash.
   std::map<std::uint64_t, IdRecord> ids_;          // By RecordedFile::hash.
-  // By the hash of format_edge_set_name, and by their own hash.
-  std::map<std::uint64_t, std::map<std::uint64_t, KeyLayout>> layouts_;
-  std::map<std::uint64_t, std::uint64_t> former_names_;  // By KeyColumn::name_hash.
   std::uint64_t id_generation_ = 0;
   std::multimap<std::uint64_t, SumRecord> sums_;  // Of the runs that have an event.
   std::set<std::uint64_t> summed_file_sizes_;
+  std::map<std::uint64_t, std::set<std::uint64_t>> partition_hashes_;  // By STREAM.
 };
 
 }  // namespace epochgraph

@@ -15,8 +15,7 @@ constexpr std::string_view kStreamSuffix = "-v3";
 constexpr std::string_view kLegacyStreamSuffix = "-v2";
 constexpr std::string_view kShardedLoadInfix = "-shards-run1";
 constexpr std::string_view kShardInfix = "-shard";
-constexpr std::string_view kFilesInfix = "-f";
-constexpr std::string_view kPartitionsInfix = "-p";
+constexpr std::string_view kSumSuffix = "-sum";
 // `backup recover` adds such a stream in place of those whose names are lost.
 constexpr std::string_view kRecoveredStreamPrefix = "recovered-epoch-";
 
@@ -70,29 +69,12 @@ std::string format_change_suffix(std::uint64_t change_count) {
   return change_count == 0 ? "" : fmt::format("-c{}", change_count);
 }
 
-std::string format_hash_suffix(std::string_view infix, std::uint64_t hash) {
-  return hash == 0 ? "" : fmt::format("{}{:x}", infix, hash);
-}
-
-std::uint64_t parse_hash_suffix(std::string_view suffix, std::string_view infix) {
-  std::uint64_t hash = 0;
-  if (const std::size_t offset = suffix.find(infix); offset != std::string_view::npos)
-    std::from_chars(suffix.begin() + offset + infix.size(), suffix.end(), hash, 16);
-  return hash;
-}
-
 }  // namespace
 
-RunOrigin parse_run_origin(const std::string& stream) {
-  const std::string suffix = find_import_suffix(stream).value_or("");
-  return {parse_hash_suffix(suffix, kFilesInfix), parse_hash_suffix(suffix, kPartitionsInfix)};
-}
-
 std::string ImportIdentity::format_run_stream(std::uint64_t number) const {
-  return fmt::format("{}{}-run{}{}{}{}{}", kStreamPrefix, fingerprint, number, kStreamSuffix,
+  return fmt::format("{}{}-run{}{}{}{}", kStreamPrefix, fingerprint, number, kStreamSuffix,
                      format_change_suffix(destructive_change_count),
-                     format_hash_suffix(kFilesInfix, origin.files_hash),
-                     format_hash_suffix(kPartitionsInfix, origin.partitions_hash));
+                     summed_property ? kSumSuffix : "");
 }
 
 std::string ImportIdentity::format_bulk_load_stream() const {
@@ -123,11 +105,15 @@ bool may_be_legacy_import(const std::string& name) {
          name.starts_with(kRecoveredStreamPrefix);
 }
 
+bool is_summed_run(const std::string& name) {
+  return find_import_suffix(name).value_or("").ends_with(kSumSuffix);
+}
+
 bool has_change_count(const std::string& name, std::uint64_t destructive_change_count) {
   const std::string suffix = find_import_suffix(name).value_or("");
-  const std::size_t count_end = std::min(suffix.find(kShardInfix), suffix.find(kFilesInfix));
-  return has_known_suffix(suffix) && suffix.substr(0, count_end).substr(kStreamSuffix.size()) ==
-                                         format_change_suffix(destructive_change_count);
+  return has_known_suffix(suffix) &&
+         suffix.substr(0, std::min(suffix.find(kShardInfix), suffix.find(kSumSuffix)))
+                 .substr(kStreamSuffix.size()) == format_change_suffix(destructive_change_count);
 }
 
 ImportStreams fetch_import_streams(ApiClient& client, Duration retry_duration) {
@@ -249,8 +235,7 @@ ImportStreams::Choice ImportStreams::choose_run(const ImportIdentity& import,
                   max_run);
     }
     if (*requested_run <= runs.size()) return {runs[*requested_run - 1].stream, *requested_run};
-    // The name does not depend on other streams, so concurrent commands agree on it.
-    return {import.format_run_stream(runs.empty() ? 1 : runs.back().number + 1), *requested_run};
+    return {format_next_run_stream(import), *requested_run};
   }
   // Positions only increase, so their sum is unchanged exactly if no stream has written. Unlike
   // times and epochs, they are the same on every gateway and after a restore.
@@ -265,6 +250,12 @@ ImportStreams::Choice ImportStreams::choose_run(const ImportIdentity& import,
       return {run.stream, runs.size()};
   }
   return {import.format_run_stream(event_count + 1), runs.size() + 1};
+}
+
+// The name does not depend on other streams, so concurrent commands agree on it.
+std::string ImportStreams::format_next_run_stream(const ImportIdentity& import) const {
+  const std::vector<Run> runs = list_runs(import);
+  return import.format_run_stream(runs.empty() ? 1 : runs.back().number + 1);
 }
 
 std::uint64_t ImportStreams::get_accepted_seq(const std::string& stream) const {

@@ -4,7 +4,8 @@
 // from run to run, and is at most 1 plus the number of events that all other streams had at its
 // start. C is the schema's destructive_change_count, unless that is 0. A run ends in -v2 instead if
 // its records do not precede it: a bulk load, or any run of release 0.3.0. Earlier releases wrote
-// other suffixes. A -v3 run that adds to a sum also ends in its RunOrigin: -fFILES[-pPARTITIONS].
+// other suffixes. A -v3 run that adds to a sum also ends in -sum. No name depends on the files'
+// bytes or paths, so concurrent commands with equal events share a stream, and add once.
 // Shards load as one stream, import-COUNT-shards-run1[-cC]. Its commit records the files of
 // shard I as a complete run: import-FINGERPRINT-run1-v2[-cC]-shardI gets the position 1.
 // The streams import-HASH-0-v3-record-TEXT hold what import_records.h describes.
@@ -20,14 +21,6 @@
 
 namespace epochgraph {
 
-// Distinguishes the runs of different summed files with equal events. 0 stands for none or unknown.
-struct RunOrigin {
-  std::uint64_t files_hash = 0;
-  std::uint64_t partitions_hash = 0;  // Of the files' COLUMN=VALUE directories.
-};
-
-RunOrigin parse_run_origin(const std::string& stream);
-
 struct ImportIdentity {
   std::string fingerprint;
   std::uint64_t row_count = 0;
@@ -35,7 +28,6 @@ struct ImportIdentity {
   std::uint64_t destructive_change_count = 0;
   // The name of a property with the rule `sum` that a column adds to, if there is one.
   std::optional<std::string> summed_property;
-  RunOrigin origin;
 
   std::string format_run_stream(std::uint64_t number) const;
   std::string format_bulk_load_stream() const;
@@ -48,6 +40,8 @@ bool is_import_stream(const std::string& name);
 
 // Whether the stream is a run that ends in -v2, or `backup recover` may have lost one.
 bool may_be_legacy_import(const std::string& name);
+// Whether `name` is a -v3 run that began while its files added to a sum.
+bool is_summed_run(const std::string& name);
 // Whether `name` is a run that began after that many destructive schema changes.
 bool has_change_count(const std::string& name, std::uint64_t destructive_change_count);
 
@@ -76,6 +70,8 @@ class ImportStreams {
   // run. So are those of a complete run once the cluster has had a suppression, which ends without
   // an event. Files that add to a sum get a further run only as `requested_run`.
   Choice choose_run(const ImportIdentity& import, std::optional<std::size_t> requested_run) const;
+  // The stream of a further run that --run requests.
+  std::string format_next_run_stream(const ImportIdentity& import) const;
   std::uint64_t get_accepted_seq(const std::string& stream) const;
   const AcceptedSeqs& get_accepted_seqs() const { return accepted_seqs_; }
   // The streams of the runs with `fingerprint`, in their order.

@@ -113,10 +113,9 @@ void ValidatedImport::match_legacy_run(const ImportStreams& streams) {
     reading_ = std::move(legacy);
 }
 
-void ValidatedImport::match_earlier_ids(const ImportStreams& streams, ImportRecords& records,
+void ValidatedImport::match_earlier_ids(const ImportStreams& streams, const ImportRecords& records,
                                         EdgeProbe& edges, bool has_new_ids) {
   CsvOptions options = reading_->options;
-  options.key_orders = records.match_key_layouts(get_files().summarize_files());
   options.key_types = records.resolve_key_types(get_files().summarize_files());
   if (records.get_unrecorded_run() && records.lacks_key_record(get_files().summarize_files()) &&
       !recover_key_types(streams, options)) {
@@ -124,17 +123,13 @@ void ValidatedImport::match_earlier_ids(const ImportStreams& streams, ImportReco
   }
   if (!options.key_types.empty()) {
     const Status status = catch_error(
-        [&] { reading_ = std::make_unique<Reading>(*this, reading_->schema, options); });
+        [&] { reading_ = std::make_unique<Reading>(*this, reading_->schema, std::move(options)); });
     if (!status && (!has_new_ids || status.get_error().code != ErrorCode::kInvalidRequest)) {
       throw_error(status.get_error().code,
                   "{}\nA column of --id-from is read with the type that it had in earlier imports. "
                   "To replace that type for all later files, pass --new-ids.",
                   status.get_error().message);
     }
-  }
-  if (reading_->options.key_orders != options.key_orders) {
-    options.key_types.clear();  // It is empty, or the files are invalid with it.
-    reading_ = std::make_unique<Reading>(*this, reading_->schema, std::move(options));
   }
   // The corrected values would be another run, which adds to the sum again.
   if (get_files().find_summed_property()) {
@@ -254,6 +249,16 @@ std::set<std::string> ValidatedImport::infer_key_types(const ImportStreams& stre
                           "property again and load the column, or pass --new-ids once if they are "
                           "other rows",
                           get_type_name(stored->second), quote_text(name)));
+        }
+        if (find_property(properties, column.name) && edges.has_edge(type, column.name) == true) {
+          file.header->throw_at(
+              0, key.column_index,
+              fmt::format("version 0.3.0 hashed this column of --id-from as text in rows of these "
+                          "files, but edges have its property {}, so it may have hashed other "
+                          "rows as that property; first repeat the last command that it ran for "
+                          "this edge type. If none of its imports loaded the property, you can "
+                          "instead skip the column once with --column",
+                          quote_text(name)));
         }
         options.key_types[key.name_hash] = ScalarType::kString;
         other_names.insert(quote_text(name));

@@ -23,8 +23,8 @@ class ValidatedImport {
   void match_legacy_run(const ImportStreams& streams);
   // Reads the ids as earlier imports did. With `has_new_ids`, a key column whose values lack its
   // recorded type keeps its own.
-  void match_earlier_ids(const ImportStreams& streams, ImportRecords& records, EdgeProbe& edges,
-                         bool has_new_ids);
+  void match_earlier_ids(const ImportStreams& streams, const ImportRecords& records,
+                         EdgeProbe& edges, bool has_new_ids);
   // Set by match_earlier_ids if the files have a run only with the values of release 0.3.0.
   const std::optional<std::string>& get_legacy_fingerprint() const { return legacy_fingerprint_; }
   // Set by match_earlier_ids, to be saved before the records of the key columns.

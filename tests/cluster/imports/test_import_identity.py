@@ -1,7 +1,8 @@
-"""Summed files with equal rows are told apart, and key columns outlive their properties' names."""
+"""Summed files with equal rows are told apart, and each feed keeps the ids of its key columns."""
 
 import gzip
 import json
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import pytest
@@ -106,18 +107,42 @@ def test_command_adds_each_file_once(cluster: Cluster, tmp_path: Path, options: 
     assert fetch_total(cluster) == 10
 
 
-def test_symbolic_link_keeps_the_partition(cluster: Cluster, tmp_path: Path):
-    (tmp_path / "store").mkdir()
-    (tmp_path / "days").mkdir()
-    (tmp_path / "days/dt=2").symlink_to(tmp_path / "store")
-    for day in [1, 2]:
-        write_nodes(tmp_path / f"days/dt={day}/a.csv", f"id,total\n{day},1\n")
-    (tmp_path / "latest").symlink_to(tmp_path / "days/dt=1")
-    run_import(cluster, "--nodes", f"A={tmp_path}/latest")
-    assert "--run 2" in get_refusal(cluster, "--nodes", f"A={tmp_path}/days", "--column", "dt=")
-    for day in [1, 2]:
-        run_import(cluster, "--nodes", f"A={tmp_path}/days/dt={day}")
-    assert fetch_total(cluster) == 2
+def test_concurrent_attempts_add_once(cluster: Cluster, tmp_path: Path):
+    attempts = [
+        write_nodes(tmp_path / "attempt=1/a.csv", "id,total\n1,1\n"),
+        write_nodes(tmp_path / "attempt=2/a.csv", "id,total\n1,1\n"),
+        write_nodes(tmp_path / "attempt=1/b.csv", "id,total\r\n1,1\r\n"),
+    ]
+
+    def run_attempt(arguments: list[object]) -> None:
+        result = run_command("import", "--url", cluster.get_url(), *arguments, check=False)
+        assert result.returncode == 0 or "equal rows" in result.stderr, result.stderr
+
+    with ThreadPoolExecutor(len(attempts)) as executor:
+        for total, options in enumerate([[], ["--run", 2]], 1):
+            list(executor.map(run_attempt, [[*arguments, *options] for arguments in attempts]))
+            assert fetch_total(cluster) == total
+
+
+def test_other_format_is_a_repeat_only_in_the_same_partition(cluster: Cluster, tmp_path: Path):
+    run_import(cluster, *write_nodes(tmp_path / "dt=1/a.csv", "id,total\n1,1\n"))
+    same, other = (write_nodes(tmp_path / f"dt={day}/b.csv", "id;total\n1;1\n") for day in [1, 2])
+    assert "already imported" in run_import(cluster, *same)
+    assert "equal rows" in get_refusal(cluster, *other)
+    assert fetch_total(cluster) == 1
+
+
+def test_file_adds_once_after_its_symbolic_link_moves(cluster: Cluster, tmp_path: Path):
+    link = tmp_path / "current"
+    for name in ["version=1/a.csv", "version=2/a.csv"]:
+        write_nodes(tmp_path / name, "id,total\n1,1\n")
+    write_nodes(tmp_path / "version=2/b.csv", "id,total\n2,1\n")
+    link.symlink_to("version=1")
+    run_import(cluster, "--nodes", f"A={link}")
+    link.unlink()
+    link.symlink_to("version=2")
+    assert "--run 2" in get_refusal(cluster, "--nodes", f"A={link}")
+    assert fetch_total(cluster) == 1
 
 
 def test_file_from_before_the_sum_rule_adds_once(start_cluster, tmp_path: Path):
@@ -133,27 +158,24 @@ def test_file_from_before_the_sum_rule_adds_once(start_cluster, tmp_path: Path):
     assert fetch_total(cluster) == 10
 
 
-@pytest.mark.parametrize("has_header", [True, False], ids=["header", "positions"])
-@pytest.mark.parametrize("has_property", [True, False], ids=["drop", "add"])
-def test_renamed_key_column_keeps_its_ids(
-    cluster: Cluster, start_cluster, tmp_path: Path, has_header: bool, has_property: bool
-):
+def test_feeds_with_two_key_orders_keep_their_ids(cluster: Cluster, tmp_path: Path):
+    put_edge_properties(cluster, tmp_path, {"at": "timestamp", "settled_at": "timestamp"})
+    for name, header in [("cards", "time"), ("wires", "time"), ("checks", "settled_at")]:
+        (tmp_path / f"{name}.csv").write_text(f"from,to,ref,{header}\n1,2,{name},2027-01-06T09:00Z\n")
+    for property_name, names in [("at", ["cards"]), ("settled_at", ["wires", "checks"])] * 2:
+        files = [f"SENT:A:A={tmp_path}/{name}.csv" for name in names]
+        options = ["--id-from", f"ref,{property_name}", "--column", f"time={property_name}"]
+        run_import(cluster, "--edges", *files, *options)
+    assert count_edges(cluster) == 3
+
+
+def test_headerless_feeds_keep_their_key_types(cluster: Cluster, tmp_path: Path):
     path = tmp_path / "a.csv"
-    for row_count in [1, 2, 3, 4]:
-        if row_count == 3:
-            run_command("export", "--url", cluster.get_url(), "--to", tmp_path / "export")
-            cluster = start_cluster(partitions=1, replicas=1)
-            run_import(cluster, "--from", tmp_path / "export")
-        properties = {"at": "timestamp"} if has_property else {}
-        put_edge_properties(cluster, tmp_path, properties | {"ref": "string"})
-        rows = [f"1,2,r{index},2027-01-06T09:0{index}:00Z\n" for index in range(row_count)]
-        path.write_text("from,to,ref,time\n" * has_header + "".join(rows))
-        options = ["--id-from", "#3,#4", "--column", "#4=at" if has_property else "#4="]
-        if not has_header:
-            options += ["#1=from", "#2=to", "#3=ref", "--no-header"]
-        run_import(cluster, "--edges", f"SENT:A:A={path}", *options)
-        assert count_edges(cluster) == row_count
-        has_property = not has_property
+    for cell, property_name in [("2027-01-06T09:00Z", "at"), ("W-1", "")] * 2:
+        path.write_text(f"1,2,{cell}\n")
+        columns = ["--column", "#1=from", "#2=to", f"#3={property_name}"]
+        run_import(cluster, "--edges", f"SENT:A:A={path}", "--id-from", "#3", "--no-header", *columns)
+    assert count_edges(cluster) == 2
 
 
 def test_headerless_key_columns_may_swap_positions(cluster: Cluster, tmp_path: Path):

@@ -90,10 +90,6 @@ def test_key_of_release_030_outlives_a_new_property(cluster: Cluster, tmp_path: 
             2,
             2.0,
         ]
-    # The search for an edge with the property would read all edges of the type.
-    reply = cluster.create_client().send_request("GET", "/v1/query-statistics")
-    statistics = json.dumps(reply.get_success_body())
-    assert "SENT" in statistics and "IS NOT NULL" not in statistics
 
 
 @pytest.mark.parametrize("is_added_again", [False, True])
@@ -164,7 +160,7 @@ def add_amount_through_a_stream(cluster: Cluster, directory: Path) -> None:
     cluster.create_client().append_events([event], "live")
 
 
-def test_stored_row_outweighs_a_property_that_a_stream_sets(cluster: Cluster, tmp_path: Path):
+def test_stored_text_row_and_an_edge_with_the_property_are_refused(cluster: Cluster, tmp_path: Path):
     append_run_of_release_030(cluster.create_client())
     add_amount_through_a_stream(cluster, tmp_path)
     # The stored row is the last one of the second block.
@@ -173,8 +169,10 @@ def test_stored_row_outweighs_a_property_that_a_stream_sets(cluster: Cluster, tm
     header, stored_row = path.read_text().splitlines(keepends=True)
     rows = [f"{index},2,2027-01-07 09:00,1.50,NA\n" for index in range(40_000)]
     path.write_text("".join([header, *rows, stored_row]))
-    run_import(cluster, *arguments, *UTC, "--force")
-    assert count_edges(cluster) == 40_002
+    assert "repeat the last command" in get_refusal(cluster, *arguments, *UTC, "--force")
+    for options in [["--column", "amount="], []]:
+        run_import(cluster, *arguments, *UTC, "--force", *options)
+        assert count_edges(cluster) == 40_002
 
 
 def assert_refusal_of_the_stored_row(cluster: Cluster, path: Path) -> None:
