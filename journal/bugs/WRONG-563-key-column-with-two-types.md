@@ -12,6 +12,6 @@
 
 **Cost.** Rows stored as text need the [search for an edge with the property](CRASH-275-key-probe-timeout.md), once. If a stream has set the property, the import is refused once.
 
-**Open.** Only one type is recorded for a column, so rows that 0.3.0 hashed with the other are stored twice if they are imported again. That is part of WRONG-119.
+**Open.** Only one type is recorded for a column, so rows that 0.3.0 hashed with the other are stored twice if they are imported again, except by [a command that it ran with the current type](WRONG-580-older-command-repeated-first.md). That is part of WRONG-119.
 
-**Test.** `test_stored_text_row_and_an_edge_with_the_property_are_refused` in `tests/cluster/imports/test_import_records.py`.
+**Test.** `test_stored_text_row_and_an_edge_with_the_property_are_refused` in `tests/cluster/imports/test_import_records.py`; `step_key_column_with_two_types` with the release binary.

@@ -175,6 +175,26 @@ def step_added_key_property_with_only_nulls(upgrade: Upgrade) -> Iterator[None]:
     assert [count_edges(upgrade, name) for name in first_rows] == [3, 3]
 
 
+def step_key_column_with_two_types(upgrade: Upgrade) -> Iterator[None]:
+    def list_arguments(name: str, *minutes: int) -> list[str]:
+        rows = "".join(f"1,2,2027-01-06T09:0{minute}:00Z\n" for minute in minutes)
+        path = upgrade.write_file("two-types.csv", "from,to,time\n" + rows)
+        return ["import", "--force", "--edges", f"{name}:Payer:Payer={path}", "--id-from", "time"]
+
+    for name in ["LATE_ROW", "OLD_COMMAND"]:
+        add_edge_type(upgrade, name)
+        upgrade.run_command(*list_arguments(name, 1))
+        add_edge_type(upgrade, name, time="timestamp")
+        upgrade.run_command(*list_arguments(name, 2))
+    yield
+    upgrade.assert_command_fails("repeat the last command", *list_arguments("LATE_ROW", 1, 3))
+    for minutes in [[2], [2, 3]]:
+        upgrade.run_command(*list_arguments("LATE_ROW", *minutes))
+    for minutes in [[1], [2], [1, 3], [2], [1]]:
+        upgrade.run_command(*list_arguments("OLD_COMMAND", *minutes))
+    assert [count_edges(upgrade, name) for name in ["LATE_ROW", "OLD_COMMAND"]] == [3, 3]
+
+
 def step_key_of_nulls_beside_an_added_property(upgrade: Upgrade) -> Iterator[None]:
     def list_arguments(*rows: str) -> list[str]:
         path = upgrade.write_file("nulls.csv", "from,to,amount,fee\n" + "".join(rows))

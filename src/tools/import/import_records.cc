@@ -360,7 +360,8 @@ std::set<std::string> ImportRecords::check_key_columns(const std::vector<Recorde
       if (has_new_ids_) initial = {initial.generation + 1};
       KeyRecord& key = keys.emplace(column.name_hash, initial).first->second;
       const std::uint8_t accepted_conflicts = key.spellings.get_conflicts();
-      key.types.insert(column.type);
+      // The repeat of a run of 0.3.0 keeps its type, which must not apply to other files.
+      if (stored == nullptr || has_new_ids_) key.types.insert(column.type);
       key.spellings.add_spellings(column.spellings);
       const std::uint8_t conflicts = key.spellings.get_conflicts() & ~accepted_conflicts;
       // A later file may have the property's name as its header.

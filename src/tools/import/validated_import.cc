@@ -116,7 +116,10 @@ void ValidatedImport::match_legacy_run(const ImportStreams& streams) {
 void ValidatedImport::match_earlier_ids(const ImportStreams& streams, const ImportRecords& records,
                                         EdgeProbe& edges, bool has_new_ids) {
   CsvOptions options = reading_->options;
-  options.key_types = records.resolve_key_types(get_files().summarize_files());
+  // 0.3.0 may have hashed a column with two types, of which only one is recorded.
+  if (std::ranges::none_of(streams.list_run_streams(get_files().compute_fingerprint()),
+                           may_be_legacy_import))
+    options.key_types = records.resolve_key_types(get_files().summarize_files());
   if (records.get_unrecorded_run() && records.lacks_key_record(get_files().summarize_files()) &&
       !recover_key_types(streams, options)) {
     assumed_records_ = infer_key_types(streams, records, edges, options);

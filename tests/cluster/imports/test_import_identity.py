@@ -161,7 +161,9 @@ def test_file_from_before_the_sum_rule_adds_once(start_cluster, tmp_path: Path):
 def test_feeds_with_two_key_orders_keep_their_ids(cluster: Cluster, tmp_path: Path):
     put_edge_properties(cluster, tmp_path, {"at": "timestamp", "settled_at": "timestamp"})
     for name, header in [("cards", "time"), ("wires", "time"), ("checks", "settled_at")]:
-        (tmp_path / f"{name}.csv").write_text(f"from,to,ref,{header}\n1,2,{name},2027-01-06T09:00Z\n")
+        (tmp_path / f"{name}.csv").write_text(
+            f"from,to,ref,{header}\n1,2,{name},2027-01-06T09:00Z\n"
+        )
     for property_name, names in [("at", ["cards"]), ("settled_at", ["wires", "checks"])] * 2:
         files = [f"SENT:A:A={tmp_path}/{name}.csv" for name in names]
         options = ["--id-from", f"ref,{property_name}", "--column", f"time={property_name}"]
@@ -174,7 +176,9 @@ def test_headerless_feeds_keep_their_key_types(cluster: Cluster, tmp_path: Path)
     for cell, property_name in [("2027-01-06T09:00Z", "at"), ("W-1", "")] * 2:
         path.write_text(f"1,2,{cell}\n")
         columns = ["--column", "#1=from", "#2=to", f"#3={property_name}"]
-        run_import(cluster, "--edges", f"SENT:A:A={path}", "--id-from", "#3", "--no-header", *columns)
+        run_import(
+            cluster, "--edges", f"SENT:A:A={path}", "--id-from", "#3", "--no-header", *columns
+        )
     assert count_edges(cluster) == 2
 
 

@@ -160,7 +160,9 @@ def add_amount_through_a_stream(cluster: Cluster, directory: Path) -> None:
     cluster.create_client().append_events([event], "live")
 
 
-def test_stored_text_row_and_an_edge_with_the_property_are_refused(cluster: Cluster, tmp_path: Path):
+def test_stored_text_row_and_an_edge_with_the_property_are_refused(
+    cluster: Cluster, tmp_path: Path
+):
     append_run_of_release_030(cluster.create_client())
     add_amount_through_a_stream(cluster, tmp_path)
     # The stored row is the last one of the second block.
