@@ -475,6 +475,10 @@ One entry for each bug: who found it, its cause, the fix and its test. The READM
 - [WRONG-516: a file from before its property's rule `sum` added again](bugs/WRONG-516-file-from-before-the-sum-rule.md)
 - [WRONG-540: an upgrade step's remedy changed a source's other ids](bugs/WRONG-540-remedy-changes-other-ids.md)
 - [WRONG-541: 0.3.0 restored a backup of cluster version 5, and misread it](bugs/WRONG-541-release-misreads-a-backup.md)
+- [WRONG-560, WRONG-562: a recorded key order changed the ids of another feed](bugs/WRONG-560-key-order-of-another-feed.md)
+- [WRONG-561: concurrent attempts of one summed import both added](bugs/WRONG-561-concurrent-summed-attempts.md)
+- [WRONG-563: one old row made a key column text](bugs/WRONG-563-key-column-with-two-types.md)
+- [WRONG-580: the repeat of an older command of 0.3.0 changed the ids of a newer one](bugs/WRONG-580-older-command-repeated-first.md)
 - [CRASH-1: node deletes aborted every server, and again at each restart](bugs/CRASH-1-node-deletes-exhaust-memory.md)
 - [CRASH-2: deleting a hub while memory was short aborted all replicas](bugs/CRASH-2-hub-delete-exhausts-memory.md)
 - [CRASH-3: a schema change that added indexes aborted every server](bugs/CRASH-3-new-index-exhausts-memory.md)
