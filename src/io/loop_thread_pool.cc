@@ -72,14 +72,14 @@ std::optional<std::size_t> LoopThreadPool::wait_for_takeover() {
       std::unique_lock lock(mutex_);
       load_changed_.wait(lock, [this] { return is_stopping_ || count_loaded_loops() > 0; });
     }
-    const Duration interval = check_interval_;
+    const Duration interval = is_throttled_ ? LongPollPolicy::kInterval : check_interval_.load();
     const MonotonicTime sleep_time = std::chrono::steady_clock::now();
     std::this_thread::sleep_for(interval);
     const MonotonicTime now = std::chrono::steady_clock::now();
     ++wake_up_count_;
     if (now - sleep_time > interval + LongPollPolicy::kLateWakeUpDelay) ++late_wake_up_count_;
     if (now - sleep_time > interval + LongPollPolicy::kStallDelay) has_stall_ = true;
-    for (std::size_t index = 0; index < loops_.size(); ++index) {
+    for (std::size_t index = 0; index < loops_.size() && !is_throttled_; ++index) {
       LoopState& state = loops_[index];
       if (!state.is_loaded || !state.loop.try_take_over(kTakeoverDelay)) continue;
       ++takeover_count_;
@@ -110,6 +110,7 @@ void LoopThreadPool::update_policy(MonotonicTime now) {
                                 has_stall_.exchange(false),
                                 cpu_meter_.get_withheld_share()};
   policy_.record_sample(sample, std::uniform_real_distribution<>()(random_generator_));
+  is_throttled_ = cpu_meter_.was_throttled();
   check_interval_ = policy_.get_check_interval();
   for (LoopState& state : loops_) state.loop.set_long_polling_enabled(policy_.should_poll());
 }

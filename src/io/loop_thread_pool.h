@@ -68,6 +68,9 @@ class LoopThreadPool {
   std::atomic<std::uint64_t> late_wake_up_count_ = 0;
   std::atomic<bool> has_stall_ = false;  // Since the last sample.
   std::atomic<Duration> check_interval_ = LongPollPolicy::kQuietCheckInterval;
+  // A CPU quota stops the standbys too, and their work counts against it. So while it throttles the
+  // process, they only take samples.
+  std::atomic<bool> is_throttled_ = false;
 
   std::mutex mutex_;
   std::condition_variable load_changed_;

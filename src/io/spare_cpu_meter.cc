@@ -58,12 +58,26 @@ Duration read_cgroup_cpu_time(const std::string& directory) {
   return key == "usage_usec" ? time * 1us : Duration();
 }
 
+// The number of periods in which the cgroup has used up its quota, or zero if it is unknown.
+std::int64_t read_throttled_count(const std::string& directory) {
+  std::ifstream file(directory + "/cpu.stat");
+  std::string key;
+  for (std::int64_t value = 0; file >> key >> value;) {
+    if (key == "nr_throttled") return value;
+  }
+  return 0;
+}
+
 }  // namespace
 
 SpareCpuMeter::SpareCpuMeter(std::string root_directory)
-    : root_directory_(std::move(root_directory)) {
-  for (std::string& directory : list_cpu_cgroups(root_directory_))
-    cgroups_.push_back({std::move(directory)});
+    : root_directory_(std::move(root_directory)) {}
+
+void SpareCpuMeter::update_cgroups() {
+  std::vector<std::string> directories = list_cpu_cgroups(root_directory_);
+  if (std::ranges::equal(directories, cgroups_, {}, {}, &Cgroup::directory)) return;
+  cgroups_.clear();
+  for (std::string& directory : directories) cgroups_.push_back({std::move(directory)});
 }
 
 double SpareCpuMeter::measure_spare_cpus(MonotonicTime now) {
@@ -75,9 +89,13 @@ double SpareCpuMeter::measure_spare_cpus(MonotonicTime now) {
   const CpuTimes times = read_cpu_times(root_directory_);
   withheld_share_ = std::max(0.0, update_counter(mean_withheld_time_, times.mean_withheld_time));
   double spare_count = update_counter(idle_time_, times.idle_time);
+  update_cgroups();
+  was_throttled_ = false;
   for (Cgroup& cgroup : cgroups_) {
     const std::optional<double> quota = read_cpu_quota(cgroup.directory);
     if (!quota) continue;
+    const std::int64_t throttled_count = read_throttled_count(cgroup.directory);
+    was_throttled_ |= throttled_count > std::exchange(cgroup.throttled_count, throttled_count);
     const double used_count =
         update_counter(cgroup.cpu_time, read_cgroup_cpu_time(cgroup.directory));
     spare_count =

@@ -2,6 +2,7 @@
 // Threads: one at a time.
 #pragma once
 
+#include <cstdint>
 #include <string>
 #include <vector>
 
@@ -20,12 +21,18 @@ class SpareCpuMeter {
   double measure_spare_cpus(MonotonicTime now);
   // The share of those CPUs' time that a hypervisor withheld in the last measured interval.
   double get_withheld_share() const { return withheld_share_; }
+  // Whether one of the cgroups used up its quota in the last measured interval.
+  bool was_throttled() const { return was_throttled_; }
 
  private:
   struct Cgroup {
     std::string directory;
     Duration cpu_time{};
+    std::int64_t throttled_count = 0;
   };
+
+  // The process may have been moved. The first interval then includes a cgroup's whole history.
+  void update_cgroups();
 
   const std::string root_directory_;
   std::vector<Cgroup> cgroups_;  // That of the process, and its ancestors.
@@ -33,6 +40,7 @@ class SpareCpuMeter {
   Duration idle_time_{};
   Duration mean_withheld_time_{};
   double withheld_share_ = 0;
+  bool was_throttled_ = false;
 };
 
 }  // namespace epochgraph

@@ -51,6 +51,41 @@ TEST_F(SpareCpuMeterTest, SubtractsTheUsageFromTheQuotaOfAnAncestor) {
   EXPECT_DOUBLE_EQ(measure_after(11s, 100), 0.25);
 }
 
+TEST_F(SpareCpuMeterTest, FollowsTheProcessToAnotherCgroup) {
+  write_file("/proc/self/cgroup", "0::/unlimited\n");
+  write_file("/sys/fs/cgroup/limited/cpu.max", "100000 100000\n");
+  write_file("/sys/fs/cgroup/limited/cpu.stat", "usage_usec 5000000\n");
+  measure_after(10s, 0);
+  EXPECT_DOUBLE_EQ(measure_after(11s, 100), 1);
+
+  write_file("/proc/self/cgroup", "0::/limited\n");
+  EXPECT_LE(measure_after(12s, 200), 0);
+  write_file("/sys/fs/cgroup/limited/cpu.stat", "usage_usec 5500000\n");
+  EXPECT_DOUBLE_EQ(measure_after(13s, 300), 0.25);
+
+  write_file("/proc/self/cgroup", "0::/unlimited\n");
+  EXPECT_DOUBLE_EQ(measure_after(14s, 400), 1);
+}
+
+TEST_F(SpareCpuMeterTest, ReportsThrottlingOnlyForTheLastInterval) {
+  write_file("/proc/self/cgroup", "0::/parent/child\n");
+  write_file("/sys/fs/cgroup/parent/cpu.max", "100000 100000\n");
+  Duration uptime = 10s;
+  const auto measure_throttling = [&](int throttled_count) {
+    write_file("/sys/fs/cgroup/parent/cpu.stat",
+               fmt::format("usage_usec 5\nnr_periods 9\nnr_throttled {}\n", throttled_count));
+    measure_after(uptime += 1s, 0);
+    return meter_->was_throttled();
+  };
+  EXPECT_FALSE(measure_throttling(0));
+  EXPECT_TRUE(measure_throttling(3));
+  EXPECT_FALSE(measure_throttling(3));
+  EXPECT_TRUE(measure_throttling(4));
+
+  write_file("/sys/fs/cgroup/parent/cpu.max", "max 100000\n");
+  EXPECT_FALSE(measure_throttling(4));
+}
+
 TEST_F(SpareCpuMeterTest, AvailableCpuCountFollowsTheLeastQuotaOfAllAncestors) {
   write_file("/proc/self/cgroup", "0::/system.slice/node.service\n");
   write_file("/sys/fs/cgroup/system.slice/node.service/cpu.max", "200000 100000\n");
