@@ -12,7 +12,25 @@
 
 The runs took 5 to 6 s on a shared machine. With shedding off, the first two rows had 0 and 46 answers a second in their earlier runs. Version 0.3.0 also has these timeouts, but fewer.
 
-**Cause, by reading.** Once all replicas of a partition have been silent for 25 ms, a statement leaves its slot (`StatementRunner::handle_read_stall`). Neither the concurrency limit nor the shedder's limit counts it then, so the gateway admits the whole load.
-Why 0.3.0 suffers less was not found.
+**Cause.** Once all replicas of a partition have been silent for 25 ms, a statement leaves its slot (`StatementRunner::handle_read_stall`). Neither the concurrency limit nor the shedder's limit counts it then, so the gateway admits the whole load.
+A temporary switch that keeps the slots confirmed it.
 
-**Status.** Open, and no fix was tried. Counting those statements would let one stopped partition get the queries of the others refused (by argument). No test shows it: it needs a cgroup, and differs from run to run.
+**Version 0.3.0 collapses too.** The script of the table moved the running server into its cgroup, where the standby threads used up part of the quota; that was [PROMISE-526](PROMISE-526-fewer-answers-under-a-cpu-quota.md).
+Answers per second before that fix, side by side, as the mean and the range of runs of 4 s:
+
+| Quota; period | Runs | 0.3.0 | Moved into the cgroup | Started in it | Started in it, and slots kept |
+| --- | --- | --- | --- | --- | --- |
+| 0.05 CPUs; 20 ms | 4 | 346 (0 to 720) | 170 (0 to 341) | 506 (373 to 713) | |
+| 0.06 CPUs; 100 ms | 4 | 815 (191 to 1,205) | 209 (0 to 436) | 761 (413 to 1,164) | |
+| 0.045 CPUs; 100 ms | 4 | 0 | 150 (66 to 265) | 350 (0 to 587) | |
+| 0.05 CPUs; 20 ms | 8 | 97 (0 to 719) | 24 (0 to 196) | | 782 (634 to 986) |
+| 0.06 CPUs; 100 ms | 8 | 336 (25 to 923) | 97 (21 to 238) | | 1,120 (957 to 1,306) |
+
+At 0.07 CPUs, where no run of 10 collapsed, 0.3.0 answered 1,708 requests/s, against 1,553 before that fix and 1,558 after it. That difference was not traced.
+
+| Rejected | Why |
+| --- | --- |
+| Keeping the slots | One stopped partition would get the queries of the others refused (by argument). A fix must tell a throttled replica from a stopped one. |
+| Leaving the slot only after the uncapped hedge delay, as in 0.3.0 | Runs without any answer remained. |
+
+**Status.** Open. `tests/known_bugs/test_throttled_storage.py` stops the node for 80 of every 82 ms. In eight runs, 4 to 27% of the requests timed out, and 1 to 2% in four runs with the slots kept. It does not reach the full collapse.

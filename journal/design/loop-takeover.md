@@ -71,6 +71,8 @@ With checks every millisecond on saturated CPUs, the standbys cost about 0.1 cor
 So they check every 25 ms while less than a quarter of a CPU is spare. Beside the compilers, that variant was worse in three of four pairs in which it ran second, and better in all seven in which it ran first. The order or the noise decides, and the second row above may be no loss either.
 In those seven pairs, with up to 7 stolen cores, the servers used 0.2 to 0.8 more cores.
 
+Under a CPU quota even those checks cost answers, so they [pause while the process is throttled](../bugs/PROMISE-526-fewer-answers-under-a-cpu-quota.md).
+
 ## What stands in the way
 
 Stalls that begin inside an iteration. With takeovers the p99.9 under stalls stays at 45 to 48 ms, the length of a stall. The p99 is low only while fewer than 1% of the queries meet one, and it did return in the later runs, at a higher utilization. The target of five times the quiet p99 was met in only some runs.
