@@ -1,0 +1,17 @@
+# Checks of the last fixes before 0.3.1
+
+Other model testers read each group of fixes, and ran it as separate processes on a busy machine. Most groups had caused a bug, each of which has its entry.
+
+| Fixes, and the build | What held | Finds |
+| --- | --- | --- |
+| WRONG-453, PROMISE-411, the undone CRASH-98, CRASH-365, CRASH-433, CRASH-452, CRASH-474, R39 and WRONG-84; `70df7277` | 95,237 pipelined checkouts with 228 closed connections lost and repeated nothing. 5,985 retries under memory throttling matched a model. 123 rounds of random `EIO` and 10 drains of a sole replica left exact sums. The deepest stack of a Kafka thread was 240 of 512 KiB. | CRASH-530, PROMISE-531 |
+| The import's key lookup and records; `9eeb3f0d` | 100 random histories of daily sums, with 2,217 commands of which 233 were killed, had no wrong sum and no refused repeat. | WRONG-560 to WRONG-563 |
+| WRONG-465 and LOSS-464; `4a9c44a6` | 1.38 million messages under reassignments, restarts and takeovers, and 1,586 transactions with fencing and timeouts, matched the producers' records. An unpatched consumer read 636 aborted messages, and the source none. | CRASH-570, PROMISE-571, CRASH-572 |
+
+The first `--id-from` import after an upgrade took 5.8 s instead of 3.3 s for a million Parquet rows, and 12.1 s instead of 6.4 s for 1,200 files, in one run each.
+
+## Not tried
+
+- R39's 103 changed results, of 20,000, were not compared with a build of 0.2.1 by that tester.
+- Read errors during a bulk load, and a move whose aggregates do not fit in memory.
+- A start time inside a Kafka transaction, and `DeleteRecords` inside an open one.
