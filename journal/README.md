@@ -480,6 +480,8 @@ One entry for each bug: who found it, its cause, the fix and its test. The READM
 - [WRONG-561: concurrent attempts of one summed import both added](bugs/WRONG-561-concurrent-summed-attempts.md)
 - [WRONG-563: one old row made a key column text](bugs/WRONG-563-key-column-with-two-types.md)
 - [WRONG-580: the repeat of an older command of 0.3.0 changed the ids of a newer one](bugs/WRONG-580-older-command-repeated-first.md)
+- [WRONG-620: WRONG-580 remained for Parquet files with a value that 0.3.0 read differently](bugs/WRONG-620-older-parquet-command-repeated-first.md)
+- [WRONG-621: 0.3.0 still restored some backups of cluster version 5](bugs/WRONG-621-sharded-backup-has-no-version.md)
 - [CRASH-1: node deletes aborted every server, and again at each restart](bugs/CRASH-1-node-deletes-exhaust-memory.md)
 - [CRASH-2: deleting a hub while memory was short aborted all replicas](bugs/CRASH-2-hub-delete-exhausts-memory.md)
 - [CRASH-3: a schema change that added indexes aborted every server](bugs/CRASH-3-new-index-exhausts-memory.md)

@@ -8,6 +8,8 @@
 
 **Fix.** A manifest with either has the version 4, which the command of 0.3.0 refuses. The new command refuses to restore it into a cluster below version 5.
 
+A sharded backup has no manifest, and [got its version later](WRONG-621-sharded-backup-has-no-version.md).
+
 **Cost.** Such a backup is no way back to 0.3.0.
 
 **Test.** `test_release_refuses_a_backup_that_it_would_misread` in `tests/upgrade` fails without the fix.

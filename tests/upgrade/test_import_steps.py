@@ -175,6 +175,26 @@ def step_added_key_property_with_only_nulls(upgrade: Upgrade) -> Iterator[None]:
     assert [count_edges(upgrade, name) for name in first_rows] == [3, 3]
 
 
+def step_parquet_key_column_with_two_types(upgrade: Upgrade) -> Iterator[None]:
+    """WRONG-620: 0.3.0 dropped the microseconds of `time`, so its run has another fingerprint."""
+
+    def list_arguments(day: int) -> list[str]:
+        columns = f"'from': [{day}], 'to': [9], 'booked': ['2027-01-0{day}T08:00:00Z'], "
+        columns += f"'time': pa.array([{day}123456], pa.timestamp('us', 'UTC'))"
+        path = write_parquet(upgrade, "two-types.parquet", f"pa.table({{{columns}}})")
+        edges = f"BOOKED:Payer:Payer={path}"
+        return ["import", "--force", "--edges", edges, "--id-from", "booked,time"]
+
+    add_edge_type(upgrade, "BOOKED")
+    upgrade.run_command(*list_arguments(1))
+    add_edge_type(upgrade, "BOOKED", booked="timestamp")
+    upgrade.run_command(*list_arguments(2))
+    yield
+    for day in [1, 2]:
+        upgrade.run_command(*list_arguments(day))
+    assert count_edges(upgrade, "BOOKED") == 2
+
+
 def step_key_column_with_two_types(upgrade: Upgrade) -> Iterator[None]:
     def list_arguments(name: str, *minutes: int) -> list[str]:
         rows = "".join(f"1,2,2027-01-06T09:0{minute}:00Z\n" for minute in minutes)

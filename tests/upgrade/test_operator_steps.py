@@ -4,12 +4,15 @@ import json
 from pathlib import Path
 from typing import Callable, Iterator
 
+import pytest
+
 from cluster.backup.test_restored_contents import format_labels_only
 from cluster.test_clock import HOUR_S, get_time_ms, reboot_sequencers
 from harness.checkouts import make_checkout
 from harness.client import wait_until
 from harness.cluster import BINARY, Cluster, run_command
 from harness.events import upsert_node
+from harness.markers import expect_bug, require_fix
 from harness.model import format_timestamp
 from upgrade.steps import SMALL_LAYOUT, Upgrade, list_steps, run_upgrade
 from upgrade.test_upgrade import RELEASE_BINARY, select_binary  # noqa: F401
@@ -117,19 +120,45 @@ def test_recovery_and_restore_of_the_release(
     assert old_target.client.fetch_rows(COUNT_QUERY) == [[1]]
 
 
-def test_release_refuses_a_backup_that_it_would_misread(
-    select_binary: Callable[[Path], None],  # noqa: F811
-    start_cluster: Callable[..., Cluster],
-) -> None:
-    """WRONG-541: it ignores the times of the backup's checkouts, so a retry was applied again."""
-    old_target = Upgrade(start_cluster(**SMALL_LAYOUT))
-    select_binary(BINARY)
+def start_cluster_with_a_checkout(start_cluster: Callable[..., Cluster]) -> Upgrade:
     source = Upgrade(start_cluster(**SMALL_LAYOUT))
     wait_until(lambda: source.client.get_status()["cluster_version"] >= 5, "cluster version 5")
     source.extend_schema(A={"id": "int"})
     checkout = make_checkout(upsert_node(("A", 1)))
     source.client.send_request("POST", "/v1/queries", checkout).get_success_body()
-    source.run_command("backup", "--to", "backup")
+    return source
+
+
+@pytest.mark.parametrize("is_sharded", [False, True])
+def test_release_refuses_a_backup_that_it_would_misread(
+    select_binary: Callable[[Path], None],  # noqa: F811
+    start_cluster: Callable[..., Cluster],
+    is_sharded: bool,
+) -> None:
+    """WRONG-541: it ignores the times of the backup's checkouts, so a retry was applied again."""
+    old_target = Upgrade(start_cluster(**SMALL_LAYOUT))
+    select_binary(BINARY)
+    source = start_cluster_with_a_checkout(start_cluster)
+    if is_sharded:
+        epoch = source.run_command("backup", "prepare", "--to", "backup").stdout.strip()
+        for index in range(2):
+            options = ["--epoch", epoch, "--shard-count", 2, "--shard-index", index]
+            source.run_command("backup", "--to", "backup", *options)
+    else:
+        source.run_command("backup", "--to", "backup")
     old_target.assert_command_fails("needs cluster version 5", "restore", "--from", "backup")
     select_binary(RELEASE_BINARY)
-    old_target.assert_command_fails("format version is 4", "restore", "--from", "backup")
+    old_target.assert_command_fails("this build reads version", "restore", "--from", "backup")
+
+
+@expect_bug("WRONG-621")
+def test_release_refuses_its_own_backup_of_a_newer_cluster(
+    select_binary: Callable[[Path], None],  # noqa: F811
+    start_cluster: Callable[..., Cluster],
+) -> None:
+    old_target = Upgrade(start_cluster(**SMALL_LAYOUT))
+    select_binary(BINARY)
+    source = start_cluster_with_a_checkout(start_cluster)
+    select_binary(RELEASE_BINARY)
+    source.run_command("backup", "--to", "backup")
+    require_fix(old_target.run_command("restore", "--from", "backup", check=False).returncode != 0)

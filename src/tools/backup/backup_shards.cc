@@ -9,6 +9,8 @@ namespace epochgraph {
 namespace {
 
 constexpr FileFormat kSnapshotFormat{"EGBKSNAP", 1};
+// For a manifest that uses_fifth_version_features, so that release 0.3.0 refuses it.
+constexpr FileFormat kSecondSnapshotFormat{"EGBKSNAP", 2};
 constexpr FileFormat kShardFormat{"EGBKSHRD", 1};
 
 template <typename Value>
@@ -30,6 +32,14 @@ std::optional<Value> read_value(std::string_view directory, std::string_view nam
   return get_or_throw(decode_from_string<Value>(get_or_throw(bytes)));
 }
 
+std::optional<BackupManifest> read_snapshot(std::string_view directory) {
+  Result<std::optional<BackupManifest>> snapshot = catch_error(
+      [&] { return read_value<BackupManifest>(directory, kSnapshotName, kSnapshotFormat); });
+  if (!snapshot && snapshot.get_error().code == ErrorCode::kIoError)
+    return read_value<BackupManifest>(directory, kSnapshotName, kSecondSnapshotFormat);
+  return get_or_throw(std::move(snapshot));
+}
+
 std::string format_shard_name(std::uint32_t index) {
   return fmt::format("{}{:05}", kShardManifestPrefix, index);
 }
@@ -38,7 +48,7 @@ bool is_file_of_other_backup(const std::string& directory, const std::string& na
                              Shard shard) {
   if (is_unfinished_backup_file(name)) return false;
   if (name == kSnapshotName) {
-    const auto snapshot = read_value<BackupManifest>(directory, name, kSnapshotFormat);
+    const auto snapshot = read_snapshot(directory);
     return snapshot && snapshot->epoch != epoch;
   }
   if (!name.starts_with(kShardManifestPrefix)) return true;
@@ -64,7 +74,9 @@ void check_shard_directory(const std::string& directory, Epoch epoch, Shard shar
 }  // namespace
 
 void write_backup_snapshot(const std::string& directory, const BackupManifest& manifest) {
-  write_value(directory, kSnapshotName, kSnapshotFormat, manifest);
+  write_value(directory, kSnapshotName,
+              manifest.uses_fifth_version_features() ? kSecondSnapshotFormat : kSnapshotFormat,
+              manifest);
 }
 
 std::unique_ptr<DirectoryLock> lock_shard_directory(const std::string& directory, Epoch epoch,
@@ -86,7 +98,7 @@ void write_shard_manifest(const std::string& directory, const ShardManifest& man
 }
 
 std::optional<BackupManifest> merge_shard_manifests(const std::string& directory) {
-  auto manifest = read_value<BackupManifest>(directory, kSnapshotName, kSnapshotFormat);
+  auto manifest = read_snapshot(directory);
   for (std::uint32_t index = 0, shard_count = 1; manifest && index < shard_count; ++index) {
     const std::string name = format_shard_name(index);
     const auto part = read_value<ShardManifest>(directory, name, kShardFormat);

@@ -120,6 +120,12 @@ void ValidatedImport::match_earlier_ids(const ImportStreams& streams, const Impo
   if (std::ranges::none_of(streams.list_run_streams(get_files().compute_fingerprint()),
                            may_be_legacy_import))
     options.key_types = records.resolve_key_types(get_files().summarize_files());
+  if (!options.key_types.empty() && records.get_unrecorded_run() && has_changed_value()) {
+    // Such a run has the fingerprint of the values that 0.3.0 read.
+    CsvOptions legacy_options = reading_->options;
+    legacy_options.has_legacy_values = true;
+    if (find_loaded_reading(streams, reading_->schema, legacy_options)) options.key_types.clear();
+  }
   if (records.get_unrecorded_run() && records.lacks_key_record(get_files().summarize_files()) &&
       !recover_key_types(streams, options)) {
     assumed_records_ = infer_key_types(streams, records, edges, options);
