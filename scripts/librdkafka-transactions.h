@@ -100,14 +100,53 @@ static int32_t get_request_bytes(rd_kafka_broker_t* broker, rd_kafka_toppar_t* p
   return RD_MAX(partition->rktp_fetch_msg_max_bytes, min_bytes);
 }
 
-// A marker may lie behind another producer's open transaction. The request's other partitions then
-// also get their open transactions, and cut their results there.
-static int8_t get_request_isolation_level(rd_kafka_broker_t* broker) {
+typedef struct {
+  int is_scan;
+  int8_t isolation_level;
+  int32_t max_wait_ms;
+  int rotates_partitions;
+} RequestPlan;
+
+// A request has either only scans or none, because a queued message keeps its whole response in
+// memory, and a scan needs read_uncommitted: its marker may lie behind another producer's open
+// transaction. While both kinds of request are due, they alternate.
+static RequestPlan plan_request(rd_kafka_broker_t* broker) {
+  int has_scan = 0;
+  int has_fetch = 0;
+  broker->rkb_has_look_ahead = 0;
   rd_kafka_toppar_t* partition;
   CIRCLEQ_FOREACH(partition, &broker->rkb_active_toppars, rktp_activelink) {
-    if (get_scan_offset(broker, partition) >= 0) return RD_KAFKA_READ_UNCOMMITTED;
+    const TransactionTracker* tracker = find_tracker(broker, partition);
+    has_scan |= tracker && tracker->is_scanning;
+    has_fetch |= !tracker || !tracker->is_scanning;
+    broker->rkb_has_look_ahead |=
+        tracker && tracker->scan_offset > partition->rktp_offsets.fetch_pos.offset;
   }
-  return broker->rkb_rk->rk_conf.isolation_level;
+  const int is_scan = has_scan && !(has_fetch && broker->rkb_is_last_request_scan);
+  broker->rkb_is_last_request_scan = is_scan;
+  const rd_kafka_conf_t* config = &broker->rkb_rk->rk_conf;
+  return (RequestPlan){
+      .is_scan = is_scan,
+      .isolation_level = is_scan ? RD_KAFKA_READ_UNCOMMITTED : config->isolation_level,
+      // A long poll of idle partitions would delay the next scan.
+      .max_wait_ms = has_scan && !is_scan ? 0 : config->fetch_wait_max_ms,
+      // Once for each pair of requests, so that every partition comes first in its kind.
+      .rotates_partitions = !(is_scan && has_fetch)};
+}
+
+// For parse_fetched_batches in src/kafka/client/librdkafka_client.cc.
+static void report_progress(rd_kafka_broker_t* broker, const rd_kafka_toppar_t* partition,
+                            size_t size) {
+  rd_rkb_dbg(broker, MSG, "FETCH", "[%" PRId32 "] scan size %zu", partition->rktp_partition, size);
+}
+
+// A partition that gets no bytes because others have filled the response has not stalled. This is
+// reported only while the reconnection after a stall would discard a look-ahead.
+static void report_displaced_result(rd_kafka_broker_t* broker, const rd_kafka_toppar_t* partition,
+                                    const rd_kafka_buf_t* response, size_t size) {
+  const size_t full_size = (size_t)broker->rkb_rk->rk_conf.fetch_max_bytes / 2;
+  if (size == 0 && broker->rkb_has_look_ahead && response->rkbuf_totlen >= full_size)
+    report_progress(broker, partition, 1);
 }
 
 static uint64_t read_big_endian(const uint8_t* bytes, size_t size) {
@@ -319,9 +358,8 @@ static int handle_scan_result(rd_kafka_broker_t* broker, const struct rd_kafka_t
   }
   if (error != RD_KAFKA_RESP_ERR_NO_ERROR) return 0;
   if (get_scan_offset(broker, request->rktp) != request->scan_offset) return 1;
-  // For parse_fetched_batches in src/kafka/client/librdkafka_client.cc.
-  rd_rkb_dbg(broker, MSG, "FETCH", "[%" PRId32 "] scan size %zu", request->rktp->rktp_partition,
-             size);
+  report_progress(broker, request->rktp, size);
+  report_displaced_result(broker, request->rktp, response, size);
   TransactionTracker* tracker = request->rktp->rktp_transaction_tracker;
   const uint8_t* bytes = peek_result(response, size);
   const int is_corrupt = bytes && track_batches(tracker, bytes, size) < size;
@@ -341,6 +379,7 @@ static size_t resolve_transactions(rd_kafka_broker_t* broker,
                                    const rd_kafka_buf_t* response, size_t size,
                                    int64_t stable_offset, rd_kafka_aborted_txns_t** aborted_list) {
   rd_kafka_toppar_t* partition = request->rktp;
+  report_displaced_result(broker, partition, response, size);
   const uint8_t* bytes = peek_result(response, size);
   if (!bytes || broker->rkb_rk->rk_conf.isolation_level != RD_KAFKA_READ_COMMITTED) return size;
   TransactionTracker* tracker = find_tracker(broker, partition);

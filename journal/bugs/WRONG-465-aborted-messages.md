@@ -7,7 +7,7 @@
 **Fix.** `scripts/librdkafka-transactions.h`, compiled into librdkafka, ignores the broker's list and follows the markers. A result is cut before the first batch whose marker has not been seen.
 
 - If the cut is in the result's second half, the next fetch starts there and probably has the marker.
-- Otherwise the next fetches scan ahead, 1 MiB at a time, without decompressing or delivering anything. The partition then continues at the cut. A request with a scan uses `read_uncommitted`, because the marker may lie behind another producer's open transaction.
+- Otherwise the next fetches scan ahead, 1 MiB at a time, without decompressing or delivering anything. The partition then continues at the cut. Scans have requests of their own (CRASH-570), which use `read_uncommitted`, because the marker may lie behind another producer's open transaction.
 - The state is the open and the aborted transactions between the position and the scan's end. A seek or another broker resets it. Delivered messages are always fetched after their marker was seen, so compaction between the two fetches is harmless.
 - A stable transaction without a marker, or a batch with a wrong checksum or offset order, is an error that names the cause. The source retries instead of halting, since compaction or a new leader's lagging high watermark can cause it for a moment.
 

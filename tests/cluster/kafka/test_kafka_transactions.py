@@ -6,7 +6,7 @@ import pytest
 
 from cluster.kafka.test_kafka_protocol import append_person, broker, cluster, source  # noqa: F401
 from harness.kafka_source import Source, fetch_person_ids, make_people
-from harness.scripted_broker import PartitionLog, ScriptedBroker
+from harness.scripted_broker import PartitionLog, ScriptedBroker, pack_fields
 
 RESULT_BYTES = 2000  # About 15 batches.
 
@@ -62,7 +62,6 @@ def test_unlisted_aborted_transactions_are_not_applied(
 def test_marker_behind_an_open_transaction_counts(
     broker: ScriptedBroker, source: Source  # noqa: F811
 ) -> None:
-    """The second partition's open transaction is in the responses of the first one's scan."""
     log = PartitionLog(max_result_bytes=RESULT_BYTES, stable_offset=2)
     log.append_transactional_messages(make_people([1]), 1)
     log.append_transactional_messages(make_people([2]), 2)
@@ -83,6 +82,66 @@ def test_marker_behind_an_open_transaction_counts(
         log.stable_offset = other_log.stable_offset = None
     source.wait_for_offsets([55, 3])
     assert fetch_person_ids(source.client) == [2, 3, *range(100, 150)]
+
+
+def test_scan_request_has_no_other_partition(
+    broker: ScriptedBroker, source: Source  # noqa: F811
+) -> None:
+    """CRASH-570, CRASH-572. The marker comes late, since the gap verifier then also fetches."""
+    log = PartitionLog(max_result_bytes=RESULT_BYTES)
+    log.append_transactional_messages(make_people(range(100)))
+    other_log = PartitionLog(stable_offset=1)
+    append_person(other_log, 100)
+    other_log.append_transactional_messages(make_people([101]))
+    broker.partitions += [log, other_log]
+    source.put_definition()
+    cause = "no commit or abort marker"
+    source.wait_for_status(lambda status: cause in (status["error"] or ""), cause)
+
+    with broker.lock:
+        assert broker.uncommitted_fetch_sizes == {1}
+        log.append_marker(True)
+    source.wait_for_offsets([101, 1])
+    assert fetch_person_ids(source.client) == list(range(101))
+
+
+def test_scan_that_waits_for_another_is_no_stall(
+    broker: ScriptedBroker, source: Source  # noqa: F811
+) -> None:
+    """PROMISE-571. The first partition's scan fills the responses for at least 5 s."""
+    message_count = 250
+    partial_batch = pack_fields("qi", message_count + 1, 2 << 20) + bytes(1 << 20)
+    scan_offsets: list[int] = []
+
+    def is_first_scan_complete() -> bool:
+        return message_count in scan_offsets
+
+    def pack_result(log: PartitionLog, records: bytes) -> bytes:
+        end_offset = len(log.batches)
+        return pack_fields("hqqii", 0, end_offset, end_offset, 0, len(records)) + records
+
+    class LargeResultLog(PartitionLog):
+        def pack_fetch_result(self, fetch_offset: int, is_read_committed: bool) -> bytes:
+            if is_first_scan_complete():
+                return super().pack_fetch_result(fetch_offset, is_read_committed)
+            if not is_read_committed:
+                scan_offsets.append(fetch_offset)
+            return pack_result(self, self.batches[fetch_offset] + partial_batch)
+
+    class DisplacedLog(PartitionLog):
+        def pack_fetch_result(self, fetch_offset: int, is_read_committed: bool) -> bytes:
+            if is_read_committed or is_first_scan_complete():
+                return super().pack_fetch_result(fetch_offset, is_read_committed)
+            return pack_result(self, b"")
+
+    logs = [LargeResultLog(), DisplacedLog(max_result_bytes=RESULT_BYTES)]
+    logs[0].append_transaction(make_people(range(message_count)))
+    logs[1].append_transaction(make_people(range(message_count, message_count + 50)))
+    broker.partitions += logs
+    source.put_definition()
+    source.wait_for_offsets([message_count + 1, 51])
+    assert fetch_person_ids(source.client) == list(range(message_count + 50))
+    assert scan_offsets == list(range(1, message_count + 1))
 
 
 @pytest.mark.parametrize("cause", ["no commit or abort marker", "CRC32C", "offset order"])
