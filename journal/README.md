@@ -649,6 +649,7 @@ One entry for each bug: who found it, its cause, the fix and its test. The READM
 - [CRASH-520: default reads scan after a bounded read in a very long stall](bugs/CRASH-520-bounded-read-after-the-log-limit.md)
 - [CRASH-525: a storage node above its CPU quota can answer almost nothing](bugs/CRASH-525-throttled-storage-answers-nothing.md)
 - [CRASH-530: a lost server kept its own replica from being rebuilt](bugs/CRASH-530-lost-server-counts-as-a-neighbor.md)
+- [CRASH-622: a spare took the reserve of neighbors that were restarting](bugs/CRASH-622-restarting-neighbors-lose-their-reserve.md)
 - [SEC-1: input after a TLS `close_notify` was buffered without a limit](bugs/SEC-1-input-after-close-notify.md)
 - [SEC-2: request headers alone made a gateway allocate gigabytes](bugs/SEC-2-declared-body-size.md)
 - [SEC-3: clients without a token blocked other clients](bugs/SEC-3-clients-without-a-token.md)

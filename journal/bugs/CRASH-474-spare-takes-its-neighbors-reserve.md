@@ -6,7 +6,7 @@
 
 **Cause.** A spare may use half of its reserve for a lost replica, and an empty one all of it. That harms nobody on its own disk or host, but on a shared one it is also the reserve of servers that serve.
 
-**Fix.** A spare uses no reserve of a resource that a [running](CRASH-530-lost-server-counts-as-a-neighbor.md) server with replicas shares. With the tester's script, upserts continue and the status says what the rebuild lacks.
+**Fix.** A spare uses no reserve of a resource that a server with replicas shares, unless that one is [lost](CRASH-530-lost-server-counts-as-a-neighbor.md). With the tester's script, upserts continue and the status says what the rebuild lacks.
 
 **Cost.** Such a rebuild waits for space, so the partition stays one replica short.
 

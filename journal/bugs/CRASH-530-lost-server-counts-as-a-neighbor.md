@@ -6,6 +6,6 @@
 
 **Cause.** The lost server still has replicas in the topology, so it counted as a neighbor whose reserve must stay free.
 
-**Fix.** Only a server that reports counts.
+**Fix.** A lost server does not count. At first no silent one did, which caused [CRASH-622](CRASH-622-restarting-neighbors-lose-their-reserve.md).
 
 **Test.** The last case of `MoveCapacityTest.SpareTakesNoReserveOfAServingNeighbor`.

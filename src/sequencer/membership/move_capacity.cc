@@ -90,11 +90,13 @@ std::uint64_t count_neighbor_bytes(const Topology& topology, const CapacityTable
   return byte_count;
 }
 
-// True if another running server has a replica, or a copy of one, that needs `resource`.
+// True if another server that is not lost has a replica, or a copy of one, that needs `resource`.
 bool has_hosting_neighbor(const Topology& topology, const ProgressTable& progress, ServerId target,
-                          const Headroom& resource, MonotonicTime now) {
+                          const Headroom& resource, const Outages& outages, MonotonicTime now) {
   return std::ranges::any_of(topology.servers, [&](const ServerDescriptor& server) {
-    return progress.is_reporting(server.id, now) &&
+    const bool is_lost = outages.lost_servers.contains(server.id) ||
+                         (server.is_draining && !progress.is_reporting(server.id, now));
+    return !is_lost &&
            shares_resource(topology, progress.get_capacities(), target, server.id, resource) &&
            !topology.get_hosted_partitions(server.id).empty();
   });
@@ -105,7 +107,7 @@ bool has_hosting_neighbor(const Topology& topology, const ProgressTable& progres
 std::optional<std::string> describe_shortage(const Topology& topology,
                                              const ProgressTable& progress, PartitionId partition,
                                              ServerId target, ReserveUse reserve_use,
-                                             MonotonicTime now) {
+                                             const Outages& outages, MonotonicTime now) {
   const ResourceHeadroom* headroom = progress.get_capacities().find_headroom(target);
   const std::vector<PartitionId> hosted = topology.get_hosted_partitions(target);
   if (headroom == nullptr) return std::nullopt;
@@ -114,8 +116,9 @@ std::optional<std::string> describe_shortage(const Topology& topology,
   for (const Headroom& resource : {headroom->memory, headroom->disk}) {
     const std::uint64_t neighbor_bytes =
         count_neighbor_bytes(topology, progress.get_capacities(), target, resource);
-    const bool may_use_reserve = reserve_use == ReserveUse::kHalf &&
-                                 !has_hosting_neighbor(topology, progress, target, resource, now);
+    const bool may_use_reserve =
+        reserve_use == ReserveUse::kHalf &&
+        !has_hosting_neighbor(topology, progress, target, resource, outages, now);
     if (may_use_reserve && hosted.empty() && neighbor_bytes == 0) continue;
     const bool is_disk = resource.kind == ResourceKind::kDisk;
     const std::uint64_t needed_bytes = is_disk ? growth.checkpoint_bytes : growth.memory_bytes;

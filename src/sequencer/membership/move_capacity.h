@@ -5,6 +5,7 @@
 #include <string>
 
 #include "sequencer/feed/progress_table.h"
+#include "sequencer/membership/outage_monitor.h"
 
 namespace epochgraph {
 
@@ -12,7 +13,7 @@ namespace epochgraph {
 enum class ReserveUse : std::uint8_t {
   kNone,
   // For a lost replica on a spare. The other half leaves room for deletes. A server without other
-  // replicas may be filled. Like kNone for a resource that a running server with replicas shares.
+  // replicas may be filled. Like kNone for a resource that a server with replicas shares.
   kHalf,
   // For a lost replica on another server, whose own replicas must be able to grow: half a reserve
   // stays free above the reserve.
@@ -24,6 +25,6 @@ enum class ReserveUse : std::uint8_t {
 std::optional<std::string> describe_shortage(const Topology& topology,
                                              const ProgressTable& progress, PartitionId partition,
                                              ServerId target, ReserveUse reserve_use,
-                                             MonotonicTime now);
+                                             const Outages& outages, MonotonicTime now);
 
 }  // namespace epochgraph

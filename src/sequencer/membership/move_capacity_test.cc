@@ -32,13 +32,14 @@ class MoveCapacityTest : public testing::Test {
     progress_.get_capacities().record_report(server, report);
   }
   bool has_room(ReserveUse reserve_use = ReserveUse::kNone) const {
-    return !describe_shortage(topology_, progress_, PartitionId(1), kTarget, reserve_use, now_);
+    return !describe_shortage(topology_, progress_, PartitionId(1), kTarget, reserve_use, outages_,
+                              {});
   }
 
   static constexpr ServerId kSource{1};
   static constexpr ServerId kNeighbor{2};
   static constexpr ServerId kTarget{3};
-  MonotonicTime now_;
+  Outages outages_;
   Topology topology_;
   EpochHistory history_{1000, 1000};
   ProgressTable progress_{history_, {}};
@@ -74,10 +75,9 @@ TEST_F(MoveCapacityTest, CopiesOnOneFileSystemShareItsSpace) {
   EXPECT_TRUE(has_room());
 }
 
-// CRASH-474 and CRASH-530.
+// CRASH-474, CRASH-530 and CRASH-622. The neighbor is silent, as during a restart.
 TEST_F(MoveCapacityTest, SpareTakesNoReserveOfAServingNeighbor) {
   topology_.partitions[0] = {.replicas = {kSource, kNeighbor}};
-  progress_.record_report({.server = kNeighbor}, now_);
   CapacityReport report{.file_system_id = 7};
   report.headroom.disk = {ResourceKind::kDisk, 1 << 30, kReplicaBytes + (1 << 20), 2 << 20};
   progress_.get_capacities().record_report(kTarget, report);
@@ -86,7 +86,7 @@ TEST_F(MoveCapacityTest, SpareTakesNoReserveOfAServingNeighbor) {
   report_headroom(kNeighbor, ResourceKind::kDisk, 1 << 30, 8);
   EXPECT_TRUE(has_room(ReserveUse::kHalf));
   report_headroom(kNeighbor, ResourceKind::kDisk, 1 << 30, 7);
-  now_ += 1min;
+  outages_.lost_servers = {kNeighbor};
   EXPECT_TRUE(has_room(ReserveUse::kHalf));
 }
 

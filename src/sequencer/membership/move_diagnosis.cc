@@ -11,7 +11,8 @@ namespace {
 // Describes a replica of `source` that only its size keeps from moving. `get_reserve_use` returns
 // nothing for a server that is no candidate.
 std::optional<std::string> describe_oversized_replica(
-    const Topology& topology, const ProgressTable& progress, ServerId source, MonotonicTime now,
+    const Topology& topology, const ProgressTable& progress, ServerId source,
+    const Outages& outages, MonotonicTime now,
     absl::FunctionRef<std::optional<ReserveUse>(ServerId)> get_reserve_use) {
   const LoadTable loads(topology);
   for (const PartitionId partition : topology.get_hosted_partitions(source)) {
@@ -19,7 +20,7 @@ std::optional<std::string> describe_oversized_replica(
     if (!placement.learners.empty()) continue;
     const auto find_shortage = [&](ServerId server) {
       return describe_shortage(topology, progress, partition, server, *get_reserve_use(server),
-                               now);
+                               outages, now);
     };
     const auto is_candidate = [&](ServerId server) { return get_reserve_use(server).has_value(); };
     const auto has_room = [&](ServerId server) {
@@ -39,7 +40,8 @@ std::optional<std::string> describe_drain_wait(const Topology& topology,
                                                const ProgressTable& progress, ServerId source,
                                                MonotonicTime now) {
   const ReserveUse use = progress.is_reporting(source, now) ? ReserveUse::kNone : ReserveUse::kHalf;
-  return describe_oversized_replica(topology, progress, source, now, [&](ServerId) { return use; });
+  return describe_oversized_replica(topology, progress, source, Outages(), now,
+                                    [&](ServerId) { return use; });
 }
 
 std::optional<std::string> describe_rebuild_wait(const Topology& topology,
@@ -53,7 +55,8 @@ std::optional<std::string> describe_rebuild_wait(const Topology& topology,
     if (loads.get_replica_count(server) < spare_limit) return ReserveUse::kHalf;
     return outages.permits_overload ? std::optional(ReserveUse::kKeepMargin) : std::nullopt;
   };
-  if (auto cause = describe_oversized_replica(topology, progress, source, now, get_reserve_use))
+  if (auto cause =
+          describe_oversized_replica(topology, progress, source, outages, now, get_reserve_use))
     return cause;
   if (std::ranges::count(topology.partitions, source, &PartitionPlacement::leaving_replica) > 0)
     return std::nullopt;

@@ -296,7 +296,7 @@ class MovePlanner {
                 ReserveUse reserve_use) const {
     const PartitionId partition(
         static_cast<std::uint32_t>(&placement - topology_.partitions.data()));
-    return !describe_shortage(topology_, progress_, partition, server, reserve_use, now_);
+    return !describe_shortage(topology_, progress_, partition, server, reserve_use, outages_, now_);
   }
   bool is_fit_target(ServerId server, const PartitionPlacement& placement) const {
     return is_live(server) && !lacks_room(server) && can_hold(server, placement, ReserveUse::kNone);
