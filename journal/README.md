@@ -649,6 +649,8 @@ One entry for each bug: who found it, its cause, the fix and its test. The READM
 - [CRASH-520: default reads scan after a bounded read in a very long stall](bugs/CRASH-520-bounded-read-after-the-log-limit.md)
 - [CRASH-525: a storage node above its CPU quota can answer almost nothing](bugs/CRASH-525-throttled-storage-answers-nothing.md)
 - [CRASH-530: a lost server kept its own replica from being rebuilt](bugs/CRASH-530-lost-server-counts-as-a-neighbor.md)
+- [CRASH-570: a scan under backpressure kept a whole transaction in memory](bugs/CRASH-570-scanned-bytes-in-memory.md)
+- [CRASH-572: each scan fetched the other partitions' open transactions again](bugs/CRASH-572-open-transactions-fetched-with-scans.md)
 - [CRASH-622: a spare took the reserve of neighbors that were restarting](bugs/CRASH-622-restarting-neighbors-lose-their-reserve.md)
 - [SEC-1: input after a TLS `close_notify` was buffered without a limit](bugs/SEC-1-input-after-close-notify.md)
 - [SEC-2: request headers alone made a gateway allocate gigabytes](bugs/SEC-2-declared-body-size.md)
@@ -830,6 +832,7 @@ One entry for each bug: who found it, its cause, the fix and its test. The READM
 - [PROMISE-454: load shedding refused the bursts of a CPU quota](bugs/PROMISE-454-shedding-under-a-cpu-quota.md)
 - [PROMISE-526: at its CPU quota, a gateway answers fewer requests than 0.3.0](bugs/PROMISE-526-fewer-answers-under-a-cpu-quota.md)
 - [PROMISE-531: `restore --abort` failed after a lost reply in a mixed cluster](bugs/PROMISE-531-abort-fails-after-a-lost-reply.md)
+- [PROMISE-571: the stall detector discarded the scans of a healthy source](bugs/PROMISE-571-scans-discarded-as-stalls.md)
 - [R1: `backup recover` accepted a majority of old disks](bugs/R1-recovery-from-old-disks.md)
 - [R2: a small step of most clocks removed edges early](bugs/R2-small-clock-step-removes-edges.md)
 - [R5: a data row was skipped as a title](bugs/R5-title-that-is-a-row.md)
