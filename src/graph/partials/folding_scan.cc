@@ -109,6 +109,7 @@ class FoldingScan {
         key_(std::move(key)),
         list_id_(read.record, read.scan.list),
         partials_(partials),
+        is_resumed_(is_resumed),
         is_counted_(is_resumed && build_ == nullptr) {}
 
   // Nullopt if the rest of the list must be scanned.
@@ -143,7 +144,7 @@ class FoldingScan {
         updater.apply_changes(partials_.log, budget)) {
       TileReader reader(read_, *tile_set, updater, partials_, *excluded_rows_, budget);
       if (build_ == nullptr) {
-        step = reader.read_tiles(position, has_spare_memory);
+        step = reader.read_tiles(position, has_spare_memory, is_resumed_);
       } else if (!has_spare_memory ||
                  partials_.dead_row_finder.build_filters(read_.store, list_id_, read_.list.tree,
                                                          partials_.log, budget)) {
@@ -244,6 +245,7 @@ class FoldingScan {
   const ListId list_id_;
   ListPartials& partials_;
   BackgroundBuild* const build_ = thread_background_build;
+  const bool is_resumed_;
   bool is_counted_;
   std::optional<std::vector<RowChange>> excluded_rows_;
 };

@@ -71,6 +71,12 @@ bool RowChangeLog::visit_changes(const ChangeId& begin, UndoPosition end,
   return true;
 }
 
+std::size_t RowChangeLog::count_writes(UndoPosition source, UndoPosition target) const {
+  const auto [begin, end] = std::minmax(source, target);
+  return static_cast<std::size_t>(find_first_write(writes_, {end}) -
+                                  find_first_write(writes_, {begin}));
+}
+
 bool RowChangeLog::trim_changes(UndoPosition min_start, UndoPosition max_start,
                                 std::size_t max_byte_count, WorkBudget& budget) {
   start_ = std::max(start_, min_start);

@@ -53,6 +53,8 @@ class RowChangeLog {
   // false. Returns true if it never does.
   bool visit_changes(const ChangeId& begin, UndoPosition end,
                      absl::FunctionRef<bool(const RowChange&)> visitor) const;
+  // Counts the changes between two positions, except deaths, in logarithmic time.
+  std::size_t count_writes(UndoPosition source, UndoPosition target) const;
   // Raises the start to `min_start`, and further up to `max_start` while the log exceeds
   // `max_byte_count`. Returns false if the budget did not suffice to free the changes before it.
   bool trim_changes(UndoPosition min_start, UndoPosition max_start, std::size_t max_byte_count,

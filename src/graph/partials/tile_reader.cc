@@ -12,6 +12,8 @@ constexpr std::size_t kMaxCorrectionCount = 4096;
 constexpr std::size_t kMinVersionChangeCount = 32;
 // A step moves a version by fewer changes than this, in about 0.15 ms.
 constexpr std::size_t kMaxVersionChangeCount = 1024;
+// Reverting one change costs at least as much as scanning this many rows.
+constexpr std::size_t kScannedRowsPerChange = 4;
 // A range that ends where the budget does has no version, so the usual merges get at least this.
 constexpr WorkBudget kMinVersionMergeWork = 2000;
 constexpr int kMaxVersionAttemptCount = 4;
@@ -19,12 +21,13 @@ constexpr WorkBudget kMergeCost = 8;
 
 }  // namespace
 
-TileReader::Step TileReader::read_tiles(const EdgeKey& begin_key, bool has_spare_memory) {
+TileReader::Step TileReader::read_tiles(const EdgeKey& begin_key, bool has_spare_memory,
+                                        bool is_resumed) {
   std::size_t change_count = 0;
   const bool has_few_changes = partials_.log.visit_changes(
       {read_.state.end}, tile_set_.epoch_end,
       [&](const RowChange&) { return ++change_count < kMinVersionChangeCount; });
-  if (has_few_changes || !try_read_version(begin_key, has_spare_memory))
+  if (has_few_changes || !try_read_version(begin_key, has_spare_memory, is_resumed))
     read_corrected_tiles(begin_key, has_spare_memory);
   budget_ += correction_budget_;
   return std::move(step_);
@@ -36,17 +39,27 @@ TileReader::Step TileReader::build_tiles(const EdgeKey& begin_key, bool has_spar
   return std::move(step_);
 }
 
-bool TileReader::try_read_version(const EdgeKey& begin_key, bool has_spare_memory) {
+bool TileReader::try_read_version(const EdgeKey& begin_key, bool has_spare_memory,
+                                  bool is_resumed) {
+  // A new tile has no version, so a read that is far behind the tiles would scan it too.
+  const bool may_build_tiles = has_spare_memory && !is_scan_cheaper(tile_set_.epoch_end);
   for (int attempt = 0; attempt < kMaxVersionAttemptCount; ++attempt) {
     UniformRange& range = uniform_range_.emplace(UniformRange{begin_key, {}});
     step_ = {nullptr, begin_key};
     const WorkBudget extra_budget = std::max<WorkBudget>(kMinVersionMergeWork - budget_, 0);
     budget_ += extra_budget;
-    merge_tiles(has_spare_memory);
+    merge_tiles(may_build_tiles);
     budget_ -= extra_budget;
     if (step_.end_key == range.begin_key) return true;
 
     const UndoPosition source = load_nearest_version();
+    // A read that scans the range first moves its version by one step, so a repeated range reaches
+    // the epoch. A resumed scan begins at an arbitrary key, whose version no read would use.
+    const bool is_scanned = is_scan_cheaper(source);
+    if (is_scanned && is_resumed) {
+      step_ = {nullptr, range.begin_key, step_.end_key};
+      return true;
+    }
     const auto [target, change_count] = collect_nearest_changes(source);
     std::optional<EdgeKey> failed_key = apply_corrections();
     if (!failed_key) {
@@ -58,8 +71,8 @@ bool TileReader::try_read_version(const EdgeKey& begin_key, bool has_spare_memor
                                              {copy_aggregate(step_.aggregate.get()), range.ranges,
                                               find_overlap(range.ranges) == Overlap::kInside});
       if (!has_arrived) {
-        step_ = {nullptr, range.begin_key, range.begin_key};
-        return is_stored;
+        step_ = {nullptr, range.begin_key, is_scanned ? step_.end_key : range.begin_key};
+        return is_scanned || is_stored;
       }
       corrections_.clear();
       collect_exclusions(range.begin_key);
@@ -71,8 +84,17 @@ bool TileReader::try_read_version(const EdgeKey& begin_key, bool has_spare_memor
   return false;
 }
 
+bool TileReader::is_scan_cheaper(UndoPosition source) const {
+  // Without a window, all later reads have the same key ranges, and so use the version.
+  if (read_.windows.empty()) return false;
+  return partials_.log.count_writes(source, read_.state.end) >
+         std::max<std::size_t>(read_.list.row_count / kScannedRowsPerChange,
+                               kMaxVersionChangeCount);
+}
+
 std::pair<UndoPosition, std::size_t> TileReader::collect_nearest_changes(UndoPosition source) {
   for (UndoPosition target = read_.state.end;; target = std::midpoint(source, target)) {
+    if (partials_.log.count_writes(source, target) >= kMaxVersionChangeCount) continue;
     corrections_.clear();
     const std::size_t change_count =
         collect_changes(uniform_range_->begin_key, source, target, kMaxVersionChangeCount);

@@ -29,7 +29,8 @@ class TileReader {
         budget_(budget) {}
 
   // Step::scan_end is above `begin_key`, unless the call has only moved a version toward the epoch.
-  Step read_tiles(const EdgeKey& begin_key, bool has_spare_memory);
+  // `is_resumed` is true if the scan of the list has been suspended before.
+  Step read_tiles(const EdgeKey& begin_key, bool has_spare_memory, bool is_resumed);
   // As read_tiles, but the aggregate is that of TileSet::epoch, with the excluded rows.
   Step build_tiles(const EdgeKey& begin_key, bool has_spare_memory);
 
@@ -50,11 +51,13 @@ class TileReader {
   // How the edges that `ranges` covers relate to the scan's windows.
   Overlap find_overlap(const WindowRanges& ranges) const;
   // These two set `step_`. The first starts from the nearest of TileSet::versions, and may fail.
-  bool try_read_version(const EdgeKey& begin_key, bool has_spare_memory);
+  bool try_read_version(const EdgeKey& begin_key, bool has_spare_memory, bool is_resumed);
   void read_corrected_tiles(const EdgeKey& begin_key, bool may_build_tiles);
   // Replaces the merged tiles by a version that is nearer to the scan's epoch, if there is one.
   // Returns the position of the result.
   UndoPosition load_nearest_version();
+  // True if a scan costs less than the corrections from `source` to the scan's epoch.
+  bool is_scan_cheaper(UndoPosition source) const;
   // Collects the corrections from `source` toward the scan's epoch, as far as one step may go.
   // Returns the position that they lead to, and the number of changes up to it.
   std::pair<UndoPosition, std::size_t> collect_nearest_changes(UndoPosition source);

@@ -170,6 +170,30 @@ TEST_P(TileVersionsTest, ReadsAlternateBetweenThePinnedAndMuchNewerEpochs) {
   EXPECT_LT(partition_.get_cache_bytes(), pinned_bytes / 2);
 }
 
+TEST_P(TileVersionsTest, DistantReadsScanUntilTheirWindowRepeats) {
+  create_list(kLongListLength);
+  advance_tiles(3);
+  const Epoch closed_epoch = partition_.get_applied_epoch();
+  partition_.pin_cache_epoch(closed_epoch);
+  for (int round = 0; round < 10; ++round) {
+    for (int count = 0; count < 2000; ++count) write_edge(draw_below(kLongListLength));
+    count_evaluations(commit_epoch());
+  }
+  const auto read_window = [&](TimestampMs begin, WorkBudget step_budget) {
+    AmountFolder folder("sum", false);
+    verify_fold(folder, closed_epoch, begin, kLongListLength - 2000, step_budget,
+                Scalar::make_int(get_edge_id(draw_below(kLongListLength))));
+    return std::pair(folder.evaluation_count, folder.reported.sum);
+  };
+  // The log has 40,000 changes, of which a new window reverts one step.
+  for (TimestampMs begin = 5000; begin < 20'000; begin += 3000)
+    EXPECT_LT(read_window(begin, begin % 2000 == 0 ? kLargeBudget : 500).first, 5000);
+  for (int count = 0; count < 50; ++count) read_window(2000, kLargeBudget);
+  const auto [evaluation_count, folded_sum] = read_window(2000, kLargeBudget);
+  EXPECT_LE(evaluation_count, 1);  // The excluded edge.
+  EXPECT_GT(folded_sum, 0);
+}
+
 TEST_P(TileVersionsTest, TilesAtThePinnedEpochOutlastALogWithoutMemory) {
   create_list(kLongListLength);
   advance_tiles(3);
