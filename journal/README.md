@@ -651,6 +651,7 @@ One entry for each bug: who found it, its cause, the fix and its test. The READM
 - [CRASH-530: a lost server kept its own replica from being rebuilt](bugs/CRASH-530-lost-server-counts-as-a-neighbor.md)
 - [CRASH-570: a scan under backpressure kept a whole transaction in memory](bugs/CRASH-570-scanned-bytes-in-memory.md)
 - [CRASH-572: each scan fetched the other partitions' open transactions again](bugs/CRASH-572-open-transactions-fetched-with-scans.md)
+- [CRASH-590: each read far behind the tiles reverts the whole log](bugs/CRASH-590-distant-read-reverts-the-whole-log.md)
 - [CRASH-622: a spare took the reserve of neighbors that were restarting](bugs/CRASH-622-restarting-neighbors-lose-their-reserve.md)
 - [SEC-1: input after a TLS `close_notify` was buffered without a limit](bugs/SEC-1-input-after-close-notify.md)
 - [SEC-2: request headers alone made a gateway allocate gigabytes](bugs/SEC-2-declared-body-size.md)

@@ -16,6 +16,6 @@
 
 **Cost.** In a stall, up to 128 MiB instead of 16 MiB for a hub of 0.5 to 4 million edges, within the cache's budget. Without a stall, a busy list that is shorter keeps its changes of up to 2 s.
 
-**Result.** In the tester's script, 0 of 1,056 default requests failed in a stall of 14 s, and 0 of 380 after it. [CRASH-520](CRASH-520-bounded-read-after-the-log-limit.md) remains.
+**Result.** In the tester's script, 0 of 1,056 default requests failed in a stall of 14 s, and 0 of 380 after it. In later runs of that script, 4 timed out just after the stall. [CRASH-520](CRASH-520-bounded-read-after-the-log-limit.md) remains.
 
 **Tests.** `test_default_reads_stay_warm_in_a_stall`, `WindowAtTheClosedEpochOutlastsTheBoundedLog`, `ReadsAlternateBetweenThePinnedAndMuchNewerEpochs` and `TilesAtThePinnedEpochOutlastALogWithoutMemory`.

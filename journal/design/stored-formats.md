@@ -143,6 +143,7 @@ None is written below that version.
 | Snapshot, version 5 | The time ranges of forgotten requests, and the kind of each group of request ids |
 | Metadata | The earlier commands of each subject under `command/` and `source/command/` (`src/rpc/metadata/command_history.cc`); a list of ranges in `backup-request-time` |
 | Sources | The `ValueRules` of each name under `source/value-rules/` |
+| Backups | The manifest version 4, or the `snapshot` version 2, if the metadata has value rules or ranges of request times |
 | Messages about slow machines | `DelayProbe` and `DelayProbeReply` |
 | Messages | The condition of `SubmitCommand`; `recorded_closed_epoch` in the reply to a probe; `uncommitted_epoch` in a `ReadinessAnnouncement`, a probe and its reply; `location_vote` in `MemberHeadroom`; `StatisticsDetails` |
 | Messages of storage nodes | `kUnpacedCheckpointAtClosedEpoch` in a `TransferRequest`; `disk_amplification` in `NeighborClaims` |
