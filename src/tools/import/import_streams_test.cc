@@ -35,10 +35,10 @@ TEST(ImportStreamsTest, SumNeedsARunWhileAnImportIsUnidentified) {
   for (const char* name : {"import-0123456789abcdef-run1-AA", "recovered-epoch-7"}) {
     const AcceptedSeqs seqs{{name, 1}, {kPlainImport.format_shard_record(0), 1}};
     EXPECT_THAT(choose_stream(seqs, kSummedImport), testing::HasSubstr("pass --run 1"));
-    EXPECT_EQ(choose_stream(seqs, kSummedImport, 1), "import-fedcba9876543210-run1-v3");
+    EXPECT_EQ(choose_stream(seqs, kSummedImport, 1), "import-fedcba9876543210-run1-v3-sum");
   }
   const AcceptedSeqs seqs{{"import-1-shards-run1", 3}, {kPlainImport.format_shard_record(0), 1}};
-  EXPECT_EQ(choose_stream(seqs, kSummedImport), "import-fedcba9876543210-run1-v3");
+  EXPECT_EQ(choose_stream(seqs, kSummedImport), "import-fedcba9876543210-run1-v3-sum");
   EXPECT_NO_THROW(ImportStreams(seqs).refuse_earlier_releases());
 }
 

@@ -44,7 +44,7 @@ def get_refusal(cluster: Cluster, *arguments: object) -> str:
 
 
 def fetch_row(cluster: Cluster, query: str) -> list:
-    return cluster.create_client().fetch_rows(query, max_staleness_ms=0)[0]
+    return cluster.create_client().fetch_rows(query, max_staleness_ms=0, timeout_ms=60_000)[0]
 
 
 def write_transfers(path: Path, row_count: int, first_index: int = 0) -> list[str]:
