@@ -653,6 +653,8 @@ One entry for each bug: who found it, its cause, the fix and its test. The READM
 - [CRASH-572: each scan fetched the other partitions' open transactions again](bugs/CRASH-572-open-transactions-fetched-with-scans.md)
 - [CRASH-590: each read far behind the tiles reverts the whole log](bugs/CRASH-590-distant-read-reverts-the-whole-log.md)
 - [CRASH-622: a spare took the reserve of neighbors that were restarting](bugs/CRASH-622-restarting-neighbors-lose-their-reserve.md)
+- [CRASH-650: in a stall, a read with a new time bound reverts the edges of all deleted neighbors](bugs/CRASH-650-reverts-of-deleted-neighbors.md)
+- [CRASH-651: in a stall, a read with a new time bound reverts a large hub's inserts](bugs/CRASH-651-reverts-below-the-threshold.md)
 - [SEC-1: input after a TLS `close_notify` was buffered without a limit](bugs/SEC-1-input-after-close-notify.md)
 - [SEC-2: request headers alone made a gateway allocate gigabytes](bugs/SEC-2-declared-body-size.md)
 - [SEC-3: clients without a token blocked other clients](bugs/SEC-3-clients-without-a-token.md)

@@ -23,4 +23,6 @@ That peak grows with the list, and was not measured above 300,000 edges. A lower
 
 **Result.** In the tester's script with inserts and timeouts of 100 ms, 0 instead of 113 of 200 default reads failed. With updates, they take no longer than before the fix of CRASH-451.
 
+A tester then showed timeouts for both remainders: [CRASH-651](CRASH-651-reverts-below-the-threshold.md) and [CRASH-650](CRASH-650-reverts-of-deleted-neighbors.md).
+
 **Test.** `DistantReadsScanUntilTheirWindowRepeats`.

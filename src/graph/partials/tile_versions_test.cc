@@ -1,4 +1,6 @@
 // Reads of a busy list at epochs that are older than its tiles.
+#include <gtest/gtest-spi.h>
+
 #include <random>
 
 #include "graph/partials/test_folder.h"
@@ -192,6 +194,44 @@ TEST_P(TileVersionsTest, DistantReadsScanUntilTheirWindowRepeats) {
   const auto [evaluation_count, folded_sum] = read_window(2000, kLargeBudget);
   EXPECT_LE(evaluation_count, 1);  // The excluded edge.
   EXPECT_GT(folded_sum, 0);
+}
+
+class StalledTilesTest : public TileVersionsTest {
+ protected:
+  // Counts the evaluations of a new window at the closed epoch, after ten later epochs.
+  std::int64_t count_evaluations_after(absl::FunctionRef<void()> write_epoch) {
+    create_list(kLongListLength);
+    advance_tiles(3);
+    const Epoch closed_epoch = partition_.get_applied_epoch();
+    partition_.pin_cache_epoch(closed_epoch);
+    for (int round = 0; round < 10; ++round) {
+      write_epoch();
+      count_evaluations(commit_epoch());
+    }
+    AmountFolder folder("sum", false);
+    verify_fold(folder, closed_epoch, 2000, 2 * kLongListLength, kLargeBudget,
+                Scalar::make_int(get_edge_id(0)));
+    return folder.evaluation_count;
+  }
+};
+
+INSTANTIATE_TEST_SUITE_P(TimeOrder, StalledTilesTest, testing::Bool());
+
+// The expected failure of CRASH-651.
+TEST_P(StalledTilesTest, NewWindowRevertsFewInserts) {
+  const std::int64_t evaluation_count = count_evaluations_after([&] {
+    for (int count = 0; count < 1000; ++count) write_edge(edge_count_++);
+  });
+  EXPECT_NONFATAL_FAILURE(EXPECT_LT(evaluation_count, 5000), "evaluation_count");
+}
+
+// The expected failure of CRASH-650.
+TEST_P(StalledTilesTest, NewWindowRevertsFewDeletesOfNeighbors) {
+  int neighbor_id = 1;
+  const std::int64_t evaluation_count = count_evaluations_after([&] {
+    for (int count = 0; count < 40; ++count) delete_node(++neighbor_id);
+  });
+  EXPECT_NONFATAL_FAILURE(EXPECT_LT(evaluation_count, 5000), "evaluation_count");
 }
 
 TEST_P(TileVersionsTest, TilesAtThePinnedEpochOutlastALogWithoutMemory) {
