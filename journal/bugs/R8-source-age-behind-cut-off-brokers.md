@@ -20,4 +20,4 @@ A query 2.5 s later lacked the message, with an `age_ms` of 150.
 **Cut-off brokers.** The replicas that the gateway knows all name the old leader, while the controller has moved the partition to others. Their replies to a consumer equal those for an idle topic whose controller is down.
 Only a request that needs the controller tells these from a healthy idle topic, and it would fail all bounded queries while the controller is down. That was not tried. A heartbeat message is no such request, because the cut-off replicas still acknowledge it together.
 
-**Test.** `tests/known_bugs/test_kafka_source_age.py` is the expected failure of the first case.
+**Test.** `tests/peers/kafka/test_source_age.py` is the expected failure of the first case.

@@ -16,9 +16,10 @@ MAX_STALENESS_MS = 2000
 
 @expect_bug("R8")
 def test_age_covers_a_message_that_only_the_leader_has_acknowledged(
-    start_small_cluster: Callable[..., Cluster], tmp_path: Path
+    start_cluster: Callable[..., Cluster], tmp_path: Path
 ) -> None:
-    client = start_small_cluster().create_client()
+    layout = {"partitions": 1, "replicas": 1, "storage_nodes": 1, "sequencers": 1, "gateways": 1}
+    client = start_cluster(**layout).create_client()
     client.put_schema(SCHEMA)
     producer_config = {"acks": "1", "enable.idempotence": "false"}
     with KafkaCluster(tmp_path / "kafka") as kafka:
