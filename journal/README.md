@@ -836,6 +836,7 @@ One entry for each bug: who found it, its cause, the fix and its test. The READM
 - [PROMISE-526: at its CPU quota, a gateway answers fewer requests than 0.3.0](bugs/PROMISE-526-fewer-answers-under-a-cpu-quota.md)
 - [PROMISE-531: `restore --abort` failed after a lost reply in a mixed cluster](bugs/PROMISE-531-abort-fails-after-a-lost-reply.md)
 - [PROMISE-571: the stall detector discarded the scans of a healthy source](bugs/PROMISE-571-scans-discarded-as-stalls.md)
+- [PROMISE-610: with `client.rack`, a source stopped after a reassignment](bugs/PROMISE-610-partition-on-a-former-leader.md)
 - [R1: `backup recover` accepted a majority of old disks](bugs/R1-recovery-from-old-disks.md)
 - [R2: a small step of most clocks removed edges early](bugs/R2-small-clock-step-removes-edges.md)
 - [R5: a data row was skipped as a title](bugs/R5-title-that-is-a-row.md)

@@ -47,6 +47,16 @@ public class KafkaCommands {
         var partitions = NewPartitions.increaseTo(command.get("total_count").asInt());
         admin.createPartitions(Map.of(topic, partitions)).all().get();
       }
+      case "reassign_partitions" -> {
+        var brokerIds = new ArrayList<Integer>();
+        command.get("broker_ids").forEach(id -> brokerIds.add(id.asInt()));
+        var replicas = Optional.of(new NewPartitionReassignment(brokerIds));
+        var assignment = new HashMap<TopicPartition, Optional<NewPartitionReassignment>>();
+        for (int index = 0; index < command.get("partition_count").asInt(); index++) {
+          assignment.put(new TopicPartition(topic, index), replicas);
+        }
+        admin.alterPartitionReassignments(assignment).all().get();
+      }
       case "delete_records" -> {
         var partition = new TopicPartition(topic, command.get("partition").asInt());
         var records = RecordsToDelete.beforeOffset(command.get("end_offset").asLong());

@@ -97,6 +97,8 @@ class KafkaCluster:
         scram_module = "org.apache.kafka.common.security.scram.ScramLoginModule required;"
         config = {
             "node.id": broker_id,
+            "broker.rack": f"rack{broker_id}",
+            "replica.selector.class": "org.apache.kafka.common.replica.RackAwareReplicaSelector",
             "process.roles": "broker,controller" if broker_id == 1 else "broker",
             "listeners": listeners + (f",CONTROLLER://{controller}" if broker_id == 1 else ""),
             "listener.security.protocol.map": "CONTROLLER:PLAINTEXT,PLAINTEXT:PLAINTEXT,"

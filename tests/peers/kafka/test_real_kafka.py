@@ -138,6 +138,32 @@ def test_fetch_that_exceeds_the_queue_limit_loses_no_transaction(kafka, source, 
     assert fetch_person_ids(source.client) == expected_ids
 
 
+def test_preferred_follower_becomes_the_leader(kafka, cluster, source, topic):
+    """PROMISE-610. It is a race, so the test has many partitions and repeats the reassignments."""
+    partition_count = 16
+    kafka.create_topic(topic, partition_count, broker_ids=[1])
+    source.put_definition(properties={"client.rack": "rack3"})
+    producer = {"transactional.id": topic}
+    for index, broker_ids in enumerate([[1, 2], [1, 3], [3, 2]] * 4):
+        kafka.run_command(
+            "reassign_partitions",
+            topic=topic,
+            partition_count=partition_count,
+            broker_ids=broker_ids,
+        )
+        for partition in range(partition_count):
+            kafka.wait_for_partition(topic, partition, leader_id=broker_ids[0], in_sync_count=2)
+        message = make_people([index])[0]
+        records = [{"partition": each, "value": message} for each in range(partition_count)]
+        kafka.run_command("begin_transaction", config=producer)
+        kafka.produce_records(topic, records, producer)
+        kafka.run_command("commit_transaction", config=producer)
+        source.wait_for_offsets([2 * (index + 1)] * partition_count)
+    logs = "".join(path.read_text() for path in cluster.directory.rglob("*.log"))
+    assert "consuming topic" in logs
+    assert "has delivered nothing" not in logs and "transaction markers" not in logs
+
+
 def test_transactions(kafka, source, topic):
     kafka.create_topic(topic, 2)
     producer = {"transactional.id": topic}
