@@ -10,11 +10,13 @@ Other model testers read each group of fixes, and ran it as separate processes o
 | CRASH-450, CRASH-451 and PROMISE-454; `69833f18` | 73,657 answers in 12 histories with 51 stalls, 24 schema changes and two splits equalled a model. At twice the capacity, about as many requests were answered in time as by 0.3.0. | CRASH-590 |
 | WRONG-541, WRONG-560 to WRONG-563, WRONG-580, CRASH-530 and PROMISE-531; `8a46ceed` | 30 histories of sums had no wrong one. None of 120 histories with `--id-from` had more duplicates than with 0.3.0. Nine backups from all phases of an upgrade were restored. | WRONG-620, WRONG-621, CRASH-622 |
 | CRASH-590 before its last edit, WRONG-620, WRONG-621 and CRASH-622 | 82,568 answers in 12 histories with 31 stalls equalled a model. | CRASH-650, CRASH-651 |
+| CRASH-570, PROMISE-571 and CRASH-572; `eb591184` | 2.85 million messages in seven runs with faults had no wrong result and no wrong age. | PROMISE-610, which 0.3.0 has too |
 
 The first `--id-from` import after an upgrade took 5.8 s instead of 3.3 s for a million Parquet rows, and 12.1 s instead of 6.4 s for 1,200 files, in one run each.
 
 ## Not tried
 
+- No other tester has tried the fix of PROMISE-610, or that of PROMISE-526.
 - R39's 103 changed results, of 20,000, were not compared with a build of 0.2.1 by that tester.
 - `backup recover` of the files of 0.3.0 without a current sequencer. By reading, its backup needs cluster version 5 if there were checkouts.
 - Why the aggregates' memory falls by only 1.2 MiB/s after a stall.

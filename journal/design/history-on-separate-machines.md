@@ -110,6 +110,20 @@ The times include the client's round trip, and a third of the readers' requests 
 The checker allows 100 ms, so it reports the four replies of the first two rows. The record cannot tell a late gateway ([PROMISE-6](../../README.md#known-issues)) from a stalled host or tunnel;
 in one sample of the first run, the hypervisor withheld 28% of the recording machine's CPU time.
 
+## Repeated after the last fixes
+
+The run with single faults was repeated on a build of `1903723b` with the first version of the fix of CRASH-590. Only that fix's threshold and a patch of the Kafka client changed afterwards.
+
+| | First run | Repeated |
+| --- | --- | --- |
+| Events/s; answered of 40,000 queries/s | 249,938; 93.7% | 249,977; 95.1% |
+| Checked results; wrong | 225,285; 0 | 390,296; 0 |
+| Acknowledged checkouts; lost or repeated | 10,602; 0 | 20,286; 0 |
+| Fresh after all servers lost power; after any other fault | 10.2 s; 2.1 s | 8.3 s; 0.8 s |
+| Late replies; over 100 ms late | 1,818 of 156,039; 3 | 230 of 284,217; 2 |
+
+The hosts differed, so these do not show that the build is faster.
+
 ## Seen and left
 
 - A sequencer that is a few epochs behind, during a cut or after a power loss, logs the error "storage nodes have applied epoch N, which this sequencer's log lacks", which suggests `backup recover`. It appeared nine times, and no case needed any action.
