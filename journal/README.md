@@ -207,6 +207,7 @@ Some commit ids [no longer resolve](design/unreleased-work.md#commit-ids-that-no
 - [A check of the operator's tools before 0.3.1](design/check-of-the-tools-0.3.1.md)
 - [A check of the upgrade steps of 0.3.1](design/check-of-the-upgrade-steps-0.3.1.md)
 - [Checks of the last fixes before 0.3.1](design/checks-of-the-last-fixes-0.3.1.md)
+- [The figures of 0.3.1 beside those of 0.3.0](design/figures-0.3.1.md)
 - [Recorded histories on separate machines](design/history-on-separate-machines.md)
 - [A check of the core before 0.3.1](design/check-of-the-core-0.3.1.md)
 - [A check of the clients and connectors before 0.3.1](design/check-of-the-connectors-0.3.1.md)

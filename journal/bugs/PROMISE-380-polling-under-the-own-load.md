@@ -19,7 +19,7 @@ The [policy](../design/late-wake-ups.md) took late wake-ups for a busy hyperviso
 **Fix.** Polling, and the frequent checks for late wake-ups, also need 2% of the CPU time withheld according to `/proc/stat`, and end below 1%.
 Removing the polling was the alternative. It stays, since it halved the p99 with 9% withheld, in the only such measurement.
 
-**Not shown.** The fixed build was not timed on an idle machine. An earlier run with polling switched off for 3 s at a time did not restore the p99, so there may be a second cause.
+**Result.** One [later comparison](../design/figures-0.3.1.md) had the p99 of 0.3.0 again, and another, on a busier hypervisor, a higher one. An earlier run with polling switched off for 3 s at a time did not restore the p99, so there may be a second cause.
 
 **Cost.** A hypervisor that reports no stolen time gets no polling, and neither does the model of late wake-ups.
 
