@@ -104,3 +104,17 @@ Repeated at `c44e3742`, the last change of the source, in a new root and on ten 
 
 The step for `checkpoint_max_write_ratio` was tried by a script on a replica of 76 MiB from 0.2.1, with `checkpoint_max_wal_bytes` lowered to 2 MiB. On 0.2.1, 3 MB of events caused a checkpoint.
 One more came with the upgrade, and then 9 MB caused none. With the ratio at 0, each 3 MB caused one again.
+
+## Release 0.3.1
+
+A minimal Debian 12 root from `mmdebstrap`, and an ordinary user with `sudo`. The compiler cache was a copy of the host's. The scripts installed their packages first, and the tests then ran in a network namespace.
+
+| Step | Result |
+| --- | --- |
+| `scripts/test` at `1903723b` | Three failures: a unit test still expected the old name of a summed run, the journal's index lacked three entries, and R8's expected failure needed Java, which only `scripts/test-peers` installs. |
+| `scripts/demo` at `aa47dc66` | 6,034 answers checked, none wrong |
+| `scripts/test` at `aa47dc66` | 2,387 unit and 1,096 other tests passed, and 63 failed as expected. Two expected failures that depend on a race passed, and 57 tests were skipped. |
+| The checkout profile on the Debian package of `1903723b` in another minimal root, and on the archive | 7,952 and 7,872 answers checked, none wrong |
+| `scripts/check-promises` on the host, with the build of [the figures](figures-0.3.1.md) | All 11 runs passed, the rolling upgrade from 0.3.0 included. |
+
+The [upgrade steps](check-of-the-upgrade-steps-0.3.1.md) have their own entry. `scripts/check-recovery` was not run on this release, and [is expected to fail](recovery-check.md).
